@@ -81,6 +81,14 @@ def test_searches_and_pages_find_what_a_large_batch_wrote(client: Client, layer:
     assert layer not in client.layers()
 
 
+def test_items_come_by_a_field_or_along_a_route(client: Client, layer: str) -> None:
+    client.batch(Write.put(layer, str(n), lat=10 + n / 1000, lon=20, fields={"stars": n % 3}) for n in range(6))
+    assert [item.id for item in client.search(NEAR, layer=layer, order="-stars", limit=3)] == ["2", "5", "1"]
+    found = client.along(shapely.LineString([(20, 10.004), (20, 10.002)]), 5, layer=layer)
+    assert [(item.id, round(item.along_m or 0)) for item in found] == [("4", 0), ("3", 111), ("2", 222)]
+    assert "along_m" in found.to_geopandas()
+
+
 def test_a_batch_may_be_larger_than_a_request(client: Client, layer: str) -> None:
     assert len(client.batch(Write.put(layer, str(i), lat=-30, lon=i, value="x" * 1_000_000) for i in range(18))) == 18
 

@@ -1,6 +1,6 @@
 /** The calls. */
 import { createParser, type EventSourceMessage } from "eventsource-parser";
-import type { FeatureCollection } from "geojson";
+import type { Feature, FeatureCollection, LineString } from "geojson";
 import { requestIn, type Area, type Match } from "./areas.js";
 import { writeAll } from "./batches.js";
 import { asMeanderError, BatchError, errorOf, MeanderError, type ErrorReply } from "./errors.js";
@@ -31,6 +31,12 @@ export interface CallOptions {
 }
 
 type Reading = CallOptions & { values?: boolean };
+
+interface Ranking {
+  limit?: number;
+  /** A numeric field to sort by, such as "price", or "-rating" for the greatest first. */
+  order?: string;
+}
 
 /** A call is repeated through other gateways until it has an outcome, or times out. */
 export class Client {
@@ -85,8 +91,19 @@ export class Client {
   }
 
   /** The items in the area in no order, or with a limit the nearest of them, nearest first. */
-  async search(area: Area, { signal, ...params }: Match & Reading & { limit?: number } = {}): Promise<Item[]> {
+  async search(area: Area, { signal, ...params }: Match & Reading & Ranking = {}): Promise<Item[]> {
     const request = requestIn(area, undefined, { ...params, versions: true });
+    return (await this.#read<{ items: Row[] }>(request, { signal })).items.map(itemOf);
+  }
+
+  /** The items within the radius of a route, in order along it unless another is given. */
+  async along(
+    route: LineString | Feature<LineString>,
+    radiusM: number,
+    { signal, ...options }: Match & Reading & Ranking = {},
+  ): Promise<Item[]> {
+    const params = { ...options, radius_m: radiusM, versions: true };
+    const request = { method: "POST", path: "along", params, body: route };
     return (await this.#read<{ items: Row[] }>(request, { signal })).items.map(itemOf);
   }
 

@@ -18,6 +18,8 @@ export interface Item {
   ttlS?: number;
   /** In the answer to a search. */
   distanceM?: number;
+  /** In the answer to a search along a route: how far along it is. */
+  alongM?: number;
   /** A shape's. Searches and watches leave it out. */
   geometry?: Outline;
 }
@@ -61,6 +63,7 @@ export interface Row extends Pick<Item, "layer" | "id" | "lat" | "lon" | "versio
   fields?: Record<string, Field>;
   ttl_s?: number;
   distance_m?: number;
+  along_m?: number;
 }
 
 export type ChangeRow = Row & { op: Change["op"]; fence?: string | number };
@@ -71,6 +74,7 @@ export function itemOf(row: Row): Item {
   const item: Item = { layer, id, lat, lon, value, fields: row.fields ?? {}, version };
   if (row.ttl_s !== undefined) item.ttlS = row.ttl_s;
   if (row.distance_m !== undefined) item.distanceM = row.distance_m;
+  if (row.along_m !== undefined) item.alongM = row.along_m;
   if (row.geometry) item.geometry = row.geometry;
   return item;
 }

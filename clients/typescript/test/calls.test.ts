@@ -64,6 +64,16 @@ test("mistakes are errors and change nothing", async () => {
   assert.equal(await client.count(near, { layer, where: "battery=5" }), 1);
 });
 
+test("items come by a field or along a route", async () => {
+  const layer = randomUUID();
+  for (let n = 0; n < 6; n++) await client.put(layer, `${n}`, { lat: 10 + n / 1000, lon: 20, fields: { s: n % 3 } });
+  const best = await client.search(near, { layer, order: "-s", limit: 3 });
+  assert.equal(best.map((item) => item.id).join(), "2,5,1");
+  const coordinates = [10.004, 10.002].map((lat) => [20, lat]);
+  const found = await client.along({ type: "LineString", coordinates }, 5, { layer });
+  assert.equal(found.map((item) => `${item.id}:${item.alongM?.toFixed()}`).join(), "4:0,3:111,2:222");
+});
+
 test("searches and pages find what a large batch wrote", async () => {
   const layer = randomUUID();
   const ids = Array.from({ length: 2500 }, (_, n) => String(n));

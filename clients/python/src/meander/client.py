@@ -83,10 +83,35 @@ class Client:
                 return None
             raise
 
-    def search(self, area: Area, *, limit: int | None = None, values: bool = True, **match: Unpack[Match]) -> Items:
-        """The items in the area in no order, or with a limit the nearest of them, nearest first."""
-        params = {**match, "limit": limit, "values": values, "versions": True}
+    def search(
+        self,
+        area: Area,
+        *,
+        limit: int | None = None,
+        order: str | None = None,
+        values: bool = True,
+        **match: Unpack[Match],
+    ) -> Items:
+        """The items in the area in no order, or with a limit the nearest of them, nearest first.
+
+        With an `order` such as "price" or "-rating", they go by that numeric field instead.
+        """
+        params = {**match, "limit": limit, "order": order, "values": values, "versions": True}
         return Items(map(Item.of, self._read(request_in(area, None, params))["items"]))
+
+    def along(
+        self,
+        route: GeoJson,
+        radius_m: float,
+        *,
+        limit: int | None = None,
+        order: str | None = None,
+        values: bool = True,
+        **match: Unpack[Match],
+    ) -> Items:
+        """The items within the radius of a LineString, in order along it unless another is given."""
+        params = {**match, "radius_m": radius_m, "limit": limit, "order": order, "values": values, "versions": True}
+        return Items(map(Item.of, self._read(Request("POST", "along", params, geojson(route)))["items"]))
 
     def nearest(
         self, area: Area, *, page_size: int = 1000, values: bool = True, **match: Unpack[Match]

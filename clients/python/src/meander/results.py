@@ -27,6 +27,8 @@ class Item:
     """In the answer to a search."""
     geometry: dict[str, Any] | None = None
     """A shape's GeoJSON. Searches and watches leave it out."""
+    along_m: float | None = None
+    """In the answer to a search along a route: how far along it is."""
 
     @classmethod
     def of(cls, row: Mapping[str, Any]) -> Self:
@@ -42,6 +44,7 @@ class Item:
             row.get("ttl_s"),
             row.get("distance_m"),
             row.get("geometry"),
+            row.get("along_m"),
         )
 
 
@@ -53,7 +56,8 @@ class Items(list[Item]):
         import geopandas
         from shapely.geometry import Point, shape
 
-        own = ("layer", "id", "version", "value", "ttl_s", "distance_m")
+        along = ["along_m"] if any(item.along_m is not None for item in self) else []
+        own = ["layer", "id", "version", "value", "ttl_s", "distance_m", *along]
         columns = {name: _column([getattr(item, name) for item in self]) for name in own}
         for name in dict.fromkeys(name for item in self for name in item.fields):
             heading = f"fields.{name}" if name in (*own, "geometry") else name

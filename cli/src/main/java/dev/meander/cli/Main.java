@@ -49,6 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SearchCommands.Near.class,
             SearchCommands.Box.class,
             SearchCommands.Within.class,
+            SearchCommands.Along.class,
             ContainingCommand.class,
             ChangesCommand.class,
             WatchCommands.OfArea.class,

@@ -68,8 +68,14 @@ final class SearchCommands {
         @Option(
                 names = {"-n", "--limit"},
                 paramLabel = "N",
-                description = "Only the nearest N, sorted.")
+                description = "Only the first N: by --order, or else along the route, or else the nearest.")
         private @Nullable Integer limit;
+
+        @Option(
+                names = "--order",
+                paramLabel = "[-]FIELD",
+                description = "Sort by this numeric field, least first, or with the minus greatest first.")
+        private @Nullable String order;
 
         @Option(names = "--sort", description = "Nearest first. The whole answer must then fit in memory.")
         private boolean sort;
@@ -97,6 +103,10 @@ final class SearchCommands {
 
         abstract Search area() throws IOException;
 
+        final byte[] read(Path file) throws IOException {
+            return file.toString().equals("-") ? terminal().in().readAllBytes() : Files.readAllBytes(file);
+        }
+
         @Override
         public final Integer call() throws IOException {
             Search search = search();
@@ -116,7 +126,8 @@ final class SearchCommands {
 
         private Search search() throws IOException {
             Search search = conditions.addTo(layers.isEmpty() ? area() : area().layers(layers));
-            search = limit != null ? search.nearest(limit) : sort ? search.sorted() : search;
+            search = order == null ? search : search.orderBy(order);
+            search = limit != null ? search.limit(limit) : sort ? search.sorted() : search;
             return after == null ? search : search.after(after);
         }
 
@@ -150,7 +161,10 @@ final class SearchCommands {
                                     Terminal.visible(row.id()),
                                     Double.toString(row.lat()),
                                     Double.toString(row.lon()),
-                                    Terminal.decimal(row.distanceMeters(), 1) + " m",
+                                    Terminal.decimal(row.distanceMeters(), 1) + " m"
+                                            + (Double.isNaN(row.alongMeters())
+                                                    ? ""
+                                                    : "\t" + Terminal.decimal(row.alongMeters(), 1) + " m along"),
                                     ItemCommands.describe(row.value())
                                             + ItemCommands.describe(row.fields(), row.timeLeft(), "\t")));
                 }
@@ -237,8 +251,24 @@ final class SearchCommands {
 
         @Override
         Search area() throws IOException {
-            return GeoJson.polygon(
-                    file.toString().equals("-") ? terminal().in().readAllBytes() : Files.readAllBytes(file));
+            return GeoJson.polygon(read(file));
+        }
+    }
+
+    @Command(name = "along", description = "Find the items near a route, in order along it.")
+    static final class Along extends Find {
+        @Parameters(
+                index = "0",
+                paramLabel = "FILE",
+                description = "A GeoJSON LineString, or a feature of one; - for input.")
+        private Path file = Path.of("-");
+
+        @Parameters(index = "1", paramLabel = "RADIUS", description = "Metres, or with a unit: 500m, 2km, 3mi, 90ft.")
+        private String radius = "";
+
+        @Override
+        Search area() throws IOException {
+            return Search.along(GeoJson.route(read(file)), Near.meters(radius));
         }
     }
 }

@@ -38,14 +38,19 @@ public final class Answer {
         return decode(cursor -> new Hit(cursor.item(), cursor.distanceMeters()));
     }
 
+    /** Decodes every item of a {@link Search#along search along a route}. */
+    public List<RouteHit> routeHits() {
+        return decode(cursor -> new RouteHit(cursor.item(), cursor.distanceMeters(), cursor.alongMeters()));
+    }
+
     /** Decodes every item. */
     public List<Item> items() {
         return decode(Cursor::item);
     }
 
-    /** For {@link Search#after}. Present if the search had a limit and reached it, though the next page may be empty. */
+    /** For {@link Search#after}. Present if the search had a limit and reached it, though the next page may be empty. An order or a route has no pages. */
     public Optional<String> next() {
-        if (found.search().limit == 0 || size < found.search().limit) {
+        if (found.search().limit == 0 || found.search().isRanked() || size < found.search().limit) {
             return Optional.empty();
         }
         return Optional.of(PageCursor.text(
@@ -83,7 +88,7 @@ public final class Answer {
     private List<Row> order() {
         List<Row> sorted = order;
         if (sorted == null) {
-            sorted = Row.listed(found.measured());
+            sorted = found.search().isRanked() ? Row.listedByRank(found.measured()) : Row.listed(found.measured());
             order = sorted;
         }
         return sorted;

@@ -249,7 +249,8 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Answer> search(Search search) {
         return checked(() -> {
             SearchSpec spec = search.specWithCursor();
-            return call((scope, done) -> Searches.whole(scope, spec, found -> done.accept(new Answer(found))));
+            return call((scope, done) -> Searches.ifSupported(
+                    scope, spec, () -> Searches.whole(scope, spec, found -> done.accept(new Answer(found)))));
         });
     }
 
@@ -257,7 +258,8 @@ public final class AsyncClient implements AutoCloseable {
     public Pages<Answer> stream(Search search) {
         try {
             SearchSpec spec = search.specWithCursor();
-            return pages((scope, pages) -> Searches.stream(scope, spec, pages, Answer::new));
+            return pages((scope, pages) ->
+                    Searches.ifSupported(scope, spec, () -> Searches.stream(scope, spec, pages, Answer::new)));
         } catch (MeanderException e) {
             return pages((scope, pages) -> scope.fail(e));
         }
@@ -279,9 +281,12 @@ public final class AsyncClient implements AutoCloseable {
     private CompletableFuture<Shapes> containing(Search point, boolean withGeometry) {
         return checked(() -> {
             SearchSpec spec = point.spec;
-            if (!(spec.area instanceof Circle circle) || circle.radiusMeters() != 0 || spec.limit > 0) {
+            if (!(spec.area instanceof Circle circle)
+                    || circle.radiusMeters() != 0
+                    || spec.limit > 0
+                    || spec.isRanked()) {
                 throw new MeanderException(
-                        ErrorCode.INVALID, "a lookup of shapes takes a point, without a radius or a limit");
+                        ErrorCode.INVALID, "a lookup of shapes takes a point, without a radius, a limit or an order");
             }
             return call((scope, done) -> new ShapeSearch(scope, spec, withGeometry, done).start());
         });
@@ -290,7 +295,8 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> count(Search search) {
         return checked(() -> {
             SearchSpec spec = search.specWithCursor();
-            return call((scope, done) -> Searches.count(scope, spec, done::accept));
+            return call((scope, done) ->
+                    Searches.ifSupported(scope, spec, () -> Searches.count(scope, spec, done::accept)));
         });
     }
 
@@ -301,8 +307,9 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<List<GridCell>> grid(Search search, int zoom) {
         return checked(() -> {
             SearchSpec spec = search.specWithCursor();
-            if (spec.limit > 0 || spec.criteria.after() != null) {
-                throw new MeanderException(ErrorCode.INVALID, "a grid takes no limit and no cursor");
+            if (spec.limit > 0 || spec.criteria.after() != null || spec.isRanked()) {
+                throw new MeanderException(
+                        ErrorCode.INVALID, "a grid takes no limit and no cursor, and no order or route");
             }
             int valid = Checks.valid(() -> Tile.checkZoom(zoom));
             return call((scope, done) -> new GridCount(scope, spec, valid, done).start());

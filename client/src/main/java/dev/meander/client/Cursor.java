@@ -93,6 +93,11 @@ public final class Cursor {
         return order == null ? centre.distanceMeters(lat(), lon()) : order.get(nextIndex - 1).distanceMeters;
     }
 
+    /** How far {@link Search#along along the route} it is. NaN in any other search. */
+    public double alongMeters() {
+        return order == null ? Double.NaN : order.get(nextIndex - 1).alongMeters();
+    }
+
     /** The array that holds this item's id (UTF-8) and value, not to be changed. It differs from item to item. */
     public byte[] bytes() {
         return isCopied() ? copies : chunk().bytes;

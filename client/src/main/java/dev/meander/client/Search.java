@@ -7,11 +7,13 @@ import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.Order;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -77,14 +79,35 @@ public final class Search {
                 && spec.criteria.where().matches(fields, 0, fields.length);
     }
 
+    /**
+     * Everything within the radius of a route of 2 to 32,000 vertices, in order along it. Its edges are great circles. An item's
+     * distance is from the nearest point of the route, and that point says how far along it is. Of equally near passes, the first counts.
+     */
+    public static Search along(List<Position> route, double radiusMeters) {
+        if (route.size() > Corridor.MAX_VERTICES) {
+            throw new MeanderException(
+                    ErrorCode.TOO_LARGE,
+                    "a route has at most " + Corridor.MAX_VERTICES + " vertices, not " + route.size());
+        }
+        Corridor corridor = Checks.valid(() -> new Corridor(route, radiusMeters));
+        return shape(corridor, corridor.start()).sorted();
+    }
+
     /** Measures distances from here, which need not be in the box or polygon. A circle moves. */
     public Search from(double lat, double lon) {
-        return with(spec.around(Checks.valid(() -> new Circle(lat, lon, spec.centre.radiusMeters()))));
+        return around(Checks.valid(() -> new Circle(lat, lon, spec.centre.radiusMeters())));
     }
 
     /** Only what is within this distance, in place of any radius given before. */
     public Search within(double radiusMeters) {
-        return with(spec.around(Checks.valid(() -> spec.centre.withRadius(radiusMeters))));
+        return around(Checks.valid(() -> spec.centre.withRadius(radiusMeters)));
+    }
+
+    private Search around(Circle circle) {
+        if (spec.corridor() != null) {
+            throw Checks.invalid("a search along a route measures from the route, and has its radius already");
+        }
+        return with(spec.around(circle));
     }
 
     /** None means all. */
@@ -134,8 +157,21 @@ public final class Search {
         return where(Checks.valid(() -> spec.criteria.where().andCql(expression, Arrays.asList(values))));
     }
 
-    /** Only the nearest {@code limit} that match, sorted. */
+    /**
+     * Sorts by a numeric field, least first, or after a minus greatest first: {@code orderBy("-rating").limit(20)}. Equals go nearest
+     * first, and items without such a number come last.
+     */
+    public Search orderBy(String field) {
+        return with(spec.orderedBy(Checks.valid(() -> new Order(field))));
+    }
+
+    /** Only the nearest {@code limit} that match, sorted. It is another name for {@link #limit}. */
     public Search nearest(int limit) {
+        return limit(limit);
+    }
+
+    /** Only the first {@code limit} that match: by any {@link #orderBy order}, or else along any route, or else the nearest. */
+    public Search limit(int limit) {
         if (limit < 1) {
             throw Checks.invalid("limit must be at least 1, not " + limit);
         }
@@ -175,6 +211,9 @@ public final class Search {
 
     /** Throws if its cursor is of another search, which cannot be told until it is complete. */
     SearchSpec specWithCursor() {
+        if (cursor != null && spec.isRanked()) {
+            throw Checks.invalid("a search with an order or along a route has no pages; ask with a higher limit");
+        }
         return cursor == null ? spec : cursor.continuing(spec);
     }
 

@@ -34,7 +34,7 @@ public final class Watch {
     /** An enter for each item that the search finds, then ready, and then each enter, update and leave. It may have no limit or order. */
     public static Watch of(Search search) {
         if (search.spec.sorted) {
-            throw Checks.invalid("a watch has no limit and no order");
+            throw Checks.invalid("a watch has no limit and no order, and follows no route");
         }
         return new Watch(WatchSpec.of(search.spec), null);
     }

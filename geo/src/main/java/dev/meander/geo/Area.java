@@ -5,7 +5,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A piece of the globe to search. Its edge is inside. */
-public sealed interface Area permits Vicinity, Box, Polygon {
+public sealed interface Area permits Vicinity, Box, Polygon, Corridor {
     boolean contains(double lat, double lon);
 
     /**

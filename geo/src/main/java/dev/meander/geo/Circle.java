@@ -2,7 +2,6 @@ package dev.meander.geo;
 
 import static dev.meander.geo.Geo.square;
 
-import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
@@ -97,14 +96,7 @@ public final class Circle implements Vicinity {
     public List<Span> covering() {
         List<Span> spans = covering;
         if (spans == null) {
-            double angle = (radiusMeters + slack(radiusMeters)) / Geo.EARTH_RADIUS_METERS;
-            if (angle <= Coverings.MAX_GRID_RADIANS) {
-                spans = Coverings.grid(centre, angle);
-            } else if (angle < Math.PI) {
-                spans = Coverings.of(S2Cap.fromAxisAngle(centre, S1Angle.radians(angle)));
-            } else {
-                spans = List.of(Span.GROUND);
-            }
+            spans = Coverings.ofCap(centre, (radiusMeters + slack(radiusMeters)) / Geo.EARTH_RADIUS_METERS);
             covering = spans;
         }
         return spans;

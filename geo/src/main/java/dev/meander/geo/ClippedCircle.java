@@ -2,8 +2,10 @@ package dev.meander.geo;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The part of a circle that lies in a box or polygon. The centre need not. */
+/** The part of a circle that lies in a box, polygon or corridor. The centre need not. */
 public record ClippedCircle(Circle circle, Area shape) implements Vicinity {
     @Override
     public ClippedCircle withRadius(double meters) {
@@ -29,7 +31,20 @@ public record ClippedCircle(Circle circle, Area shape) implements Vicinity {
     }
 
     @Override
+    public List<Span> quickCovering(Function<Key, @Nullable Span> rangeOf) {
+        return isAllOfShape() ? shape.quickCovering(rangeOf) : covering();
+    }
+
+    /** Whether the circle serves only to measure from. */
+    public boolean isAllOfShape() {
+        return circle.radiusMeters() >= Geo.MAX_DISTANCE_METERS;
+    }
+
+    @Override
     public boolean meets(Span span) {
+        if (isAllOfShape()) {
+            return shape.meets(span);
+        }
         for (Span covered : covering()) {
             if (covered.overlaps(span)
                     && circle.meets(covered.intersect(span))

@@ -1,5 +1,7 @@
 package dev.meander.geo;
 
+import com.google.common.geometry.S1Angle;
+import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2Point;
@@ -34,6 +36,13 @@ final class Coverings {
             covering.add(Cells.firstLeaf(id), id.lowestOnBit());
         }
         return covering.spans();
+    }
+
+    static List<Span> ofCap(S2Point centre, double radians) {
+        if (radians <= MAX_GRID_RADIANS) {
+            return grid(centre, radians);
+        }
+        return radians < Math.PI ? of(S2Cap.fromAxisAngle(centre, S1Angle.radians(radians))) : List.of(Span.GROUND);
     }
 
     /** Whether a cell of both the covering and the span passes the test; see {@link LeafRun#anyCell}. */

@@ -2,11 +2,13 @@ package dev.meander.index;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
+import dev.meander.protocol.Order;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A search for rows. Its parts are those of a {@link QueryRequest}.
@@ -17,6 +19,8 @@ public record Search(
         Area area,
         Collection<String> layers,
         int limit,
+        boolean isNearest,
+        @Nullable Order order,
         boolean withValues,
         boolean withAttributes,
         int pageBytes,
@@ -28,6 +32,8 @@ public record Search(
                 area,
                 distinct(request.getLayersList()),
                 request.getLimit(),
+                Order.isNearest(request),
+                request.getOrder().isEmpty() ? null : new Order(request.getOrder()),
                 !request.getWithoutValues(),
                 !request.getWithoutAttributes(),
                 pageBytes(request),

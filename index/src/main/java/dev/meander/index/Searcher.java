@@ -49,7 +49,7 @@ public final class Searcher {
         Search search = Search.of(request, area);
         Found found = request.hasGridZoom()
                 ? count(search, request.getGridZoom(), ground, reply)
-                : find(search, ground, search.limit() == 0 ? area.covering() : List.of(), true);
+                : find(search, ground, search.isNearest() ? List.of() : area.covering(), true);
         if (found.gaveUp) {
             reply.setGaveUpAtM(found.radiusMeters);
             return found.radiusMeters;
@@ -74,7 +74,7 @@ public final class Searcher {
     /**
      * Chooses the rows, and copies none yet.
      *
-     * @param covering holds all of the area. A search with a limit needs none.
+     * @param covering holds all of the area. A nearest search needs none.
      * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
      */
     public Found find(Search search, Ground ground, List<Span> covering) {
@@ -90,6 +90,10 @@ public final class Searcher {
             if (found.hits.bytes() > search.pageBytes()) {
                 SharedKey.cut(search, found);
             }
+        } else if (!search.isNearest()) {
+            found.pageFull = !new RankedSearch(search, vicinity(search), kernels, found.hits, found.answered)
+                    .run(new Survey(ground), covering);
+            found.gaveUp = found.hits.bytes() > MAX_NEAREST_BYTES;
         } else {
             NearestSearch nearest =
                     new NearestSearch(search, vicinity(search), kernels, candidates, found.hits, found.answered);

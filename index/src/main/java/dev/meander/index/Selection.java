@@ -30,9 +30,9 @@ final class Selection {
         this.afterMeters = passed == null ? -1 : passed.meters;
     }
 
-    /** A search with a limit leaves its shape to this. */
+    /** A nearest search leaves its shape to this. */
     static Selection of(Search search, Kernels kernels) {
-        boolean limited = search.limit() != 0;
+        boolean limited = search.isNearest();
         return new Selection(
                 Filter.of(search.where()),
                 limited && search.area() instanceof ClippedCircle clipped ? Sieve.of(clipped.shape(), kernels) : null,

@@ -4,17 +4,20 @@ import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.PositionTest;
 
 /** Settles the clear cases of an area by cheap bounds, and leaves the rest to the area itself. */
-abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, ClippedSieve {
+abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, CorridorSieve, ClippedSieve {
     static Sieve of(Area area, Kernels kernels) {
         return switch (area) {
             case Circle circle -> new CircleSieve(circle, kernels);
             case Box box -> new BoxSieve(box);
             case Polygon polygon -> new PolygonSieve(polygon);
-            case ClippedCircle clipped -> new ClippedSieve(clipped, kernels);
+            case Corridor corridor -> new CorridorSieve(corridor);
+            case ClippedCircle clipped ->
+                clipped.isAllOfShape() ? of(clipped.shape(), kernels) : new ClippedSieve(clipped, kernels);
         };
     }
 

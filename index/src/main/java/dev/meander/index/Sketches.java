@@ -135,6 +135,16 @@ final class Sketches {
         return higher;
     }
 
+    /** Those of these rows that have the highest code among them, or the lowest. */
+    static long extreme(long[] sketch, int column, long rows, boolean highest) {
+        long left = rows;
+        for (int slice = 0; slice < CODE_BITS; slice++) {
+            long better = left & (sketch[column + SLICES + slice] ^ (highest ? 0 : -1));
+            left = better == 0 ? left : better;
+        }
+        return left;
+    }
+
     /** Of an entry of {@link Attributes}, padded with zeros. */
     static long[] name(byte[] entry, int at) {
         long[] words = new long[NAME_WORDS];
@@ -145,10 +155,13 @@ final class Sketches {
     }
 
     static int code(byte[] entry, int at) {
-        if (!Attributes.isNumber(entry, at)) {
-            return Attributes.valueHash(entry, at) >>> CODE_BITS;
-        }
-        short half = half(Attributes.number(entry, at));
+        return Attributes.isNumber(entry, at)
+                ? code(Attributes.number(entry, at))
+                : Attributes.valueHash(entry, at) >>> CODE_BITS;
+    }
+
+    static int code(double number) {
+        short half = half(number);
         int magnitude = half & Short.MAX_VALUE;
         // Both zeros get the middle code.
         return (1 << (CODE_BITS - 1)) + (half < 0 ? -magnitude : magnitude);

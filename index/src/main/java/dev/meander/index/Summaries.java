@@ -2,6 +2,7 @@ package dev.meander.index;
 
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.Order;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,17 @@ final class Summaries {
             return filter.matches(Attributes.NONE, 0, 0);
         }
         return claimsAll(summary) || filter.passes((operator, entry, at) -> mayHold(summary, operator, entry, at));
+    }
+
+    /** No row has a lesser rank by the field whose name has this hash. */
+    static double leastRank(long @Nullable [] summary, int name, Order order) {
+        if (summary != null && claimsAll(summary)) {
+            return Double.NEGATIVE_INFINITY;
+        }
+        int at = summary == null ? 0 : find(summary, name);
+        return summary == null || at == summary.length
+                ? Order.LAST
+                : order.signed(order.isDescending() ? greatest(summary, at) : least(summary, at));
     }
 
     private static boolean mayHold(long[] summary, Filter.Operator operator, byte[] entry, int entryAt) {

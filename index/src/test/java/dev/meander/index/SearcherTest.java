@@ -280,7 +280,7 @@ class SearcherTest {
     }
 
     /** Each page must hold exactly the matches in the spans it answers, and the pages must tile the covering. */
-    private void checkPages(World world, Area area) {
+    void checkPages(World world, Area area) {
         int pageBytes = world.random.nextBoolean() ? 0 : world.random.nextInt(1, 60_000);
         QueryRequest request = request(world).setPageBytes(pageBytes).build();
         List<Span> asked = spans(world);
@@ -341,14 +341,14 @@ class SearcherTest {
         assertThat(left.spans()).noneMatch(area.withRadius(radius)::meets);
     }
 
-    private static SpanSet answered(QueryReply.Builder reply, SpanSet asked) {
+    static SpanSet answered(QueryReply.Builder reply, SpanSet asked) {
         List<Span> spans = reply.getAnsweredList().stream().map(Wire::span).toList();
         assertEquals(new SpanSet(spans).spans(), spans);
         assertThat(spans).allMatch(asked::covers);
         return new SpanSet(spans);
     }
 
-    private static Stream<Item> matches(World world, QueryRequest request, Area area, List<Span> asked) {
+    static Stream<Item> matches(World world, QueryRequest request, Area area, List<Span> asked) {
         SpanSet spans = new SpanSet(asked);
         return world.items.values().stream()
                 .filter(item -> request.getLayersCount() == 0
@@ -360,7 +360,7 @@ class SearcherTest {
                 .map(item -> request.getWithoutValues() ? item.withoutValue() : item);
     }
 
-    private static QueryRequest.Builder request(World world) {
+    static QueryRequest.Builder request(World world) {
         QueryRequest.Builder request = QueryRequest.newBuilder().setWithoutValues(world.random.nextInt(4) == 0);
         for (int i = world.random.nextInt(-1, 4); i > 0; i--) {
             request.addLayers(world.layer());
@@ -380,7 +380,7 @@ class SearcherTest {
     }
 
     /** With items on its corners, or a box where three items make no triangle. */
-    private static Area triangle(World world) {
+    static Area triangle(World world) {
         List<Position> corners = Stream.generate(world::someItem)
                 .limit(3)
                 .map(item -> new Position(item.lat(), item.lon()))
@@ -393,7 +393,7 @@ class SearcherTest {
     }
 
     /** All ground, or ground with holes that belong to other servers. */
-    private static List<Span> spans(World world) {
+    static List<Span> spans(World world) {
         SpanSet spans = new SpanSet(ALL);
         for (int i = world.random.nextInt(-2, 5); i > 0; i--) {
             spans.remove(new Span(world.someKey(), world.someKey()));
@@ -402,7 +402,7 @@ class SearcherTest {
     }
 
     /** Mostly with an item exactly on the rim, or just beyond it. */
-    private static Circle circle(World world) {
+    static Circle circle(World world) {
         Position centre = world.position();
         if (world.random.nextInt(6) == 0) {
             double lat = world.random.nextBoolean() ? -centre.lat() : world.random.nextDouble(-90, 90);
@@ -414,13 +414,13 @@ class SearcherTest {
         return new Circle(centre.lat(), centre.lon(), radii[world.random.nextInt(radii.length)]);
     }
 
-    private static Box box(World world) {
+    static Box box(World world) {
         Item a = world.someItem();
         Item b = world.someItem();
         return new Box(Math.min(a.lat(), b.lat()), a.lon(), Math.max(a.lat(), b.lat()), b.lon());
     }
 
-    private static List<Item> items(QueryReply.Builder reply) {
+    static List<Item> items(QueryReply.Builder reply) {
         List<Item> items = new ArrayList<>();
         Set<String> layers = new HashSet<>();
         byte[] groups = reply.getRowGroups().toByteArray();

@@ -172,7 +172,11 @@ final class CallMetrics {
 
     private static void describe(QueryRequest query, SlowCallLog.Line line) {
         line.layers(query.getLayersList().stream())
-                .add("shape", query.hasPolygon() ? "polygon" : query.hasBox() ? "box" : "circle");
+                .add(
+                        "shape",
+                        query.hasCorridor()
+                                ? "route"
+                                : query.hasPolygon() ? "polygon" : query.hasBox() ? "box" : "circle");
         if (query.hasRadiusM()) {
             line.add("radius_m", Math.round(query.getRadiusM()));
         }

@@ -8,6 +8,7 @@ import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Polygon;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.QueryRequestOrBuilder;
@@ -25,6 +26,9 @@ public final class Areas {
     /** A polygon of up to this size, in any form, takes a few milliseconds to build at worst. */
     public static final int SMALL_POLYGON_BYTES = 1024;
 
+    /** A route of up to this size takes under a millisecond. */
+    public static final int SMALL_ROUTE_BYTES = 64 << 10;
+
     private Areas() {}
 
     public static QueryRequest.Builder write(Area area, QueryRequest.Builder request) {
@@ -41,6 +45,9 @@ public final class Areas {
                     .setNorth(box.north())
                     .setEast(box.east()));
         }
+        if (area instanceof Corridor corridor) {
+            return request.setCorridor(UnsafeByteOperations.unsafeWrap(corridor.encoded()));
+        }
         Polygon polygon = (Polygon) area;
         // A server of 0.4.0 joins the cuts only if it is told to.
         return request.setPolygon(UnsafeByteOperations.unsafeWrap(polygon.encoded()))
@@ -48,8 +55,11 @@ public final class Areas {
                 .setLargeUncutRing(polygon.hasLargeUncutRing());
     }
 
-    /** False if {@link #read} would have to build a large polygon, which may take too long for a loop. */
+    /** False if {@link #read} would have to build a large polygon or corridor, which may take too long for a loop. */
     public static boolean isQuickToRead(QueryRequestOrBuilder request) {
+        if (request.hasCorridor()) {
+            return request.getCorridor().size() <= SMALL_ROUTE_BYTES;
+        }
         return request.getPolygon().size() <= SMALL_POLYGON_BYTES
                 || POLYGONS.getIfPresent(request.getPolygon()) != null;
     }
@@ -60,6 +70,7 @@ public final class Areas {
         Area shape = switch (request.getShapeCase()) {
             case BOX -> new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast());
             case POLYGON -> polygon(request.getPolygon());
+            case CORRIDOR -> Corridor.decode(request.getCorridor().asReadOnlyByteBuffer());
             case SHAPE_NOT_SET -> null;
         };
         if (shape instanceof Polygon polygon && polygon.hasLargeUncutRing() && !request.getLargeUncutRing()) {

@@ -218,6 +218,13 @@ public final class Attributes {
         };
     }
 
+    /** The number less its {@link #number nearest double}. */
+    static int roundedOff(byte[] bytes, int at) {
+        double nearest = number(bytes, at);
+        // Only 2^63 is beyond all longs.
+        return isLong(bytes, at) ? (int) (whole(bytes, at) - (long) nearest) - (nearest == 0x1p63 ? 1 : 0) : 0;
+    }
+
     public static int nameHash(byte[] bytes, int at) {
         return hash(bytes, at, at + 1 + bytes[at]);
     }

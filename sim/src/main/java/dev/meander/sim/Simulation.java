@@ -61,6 +61,9 @@ public final class Simulation {
     /** Seeds from here on have shapes instead, with the same exception. */
     static final long FIRST_SHAPING = 2 * FIRST_FILTERING;
 
+    /** Seeds from here on also have searches with an order or a route. */
+    static final long FIRST_RANKING = 4 * FIRST_FILTERING;
+
     /** The failure is null when every check passed. */
     public record Result(
             long seed,
@@ -94,7 +97,8 @@ public final class Simulation {
                             seed % ONE_KEYED_IN == 2,
                             seed % ONE_ARCHIVED_IN == 5,
                             seed >= FIRST_FILTERING && seed < FIRST_SHAPING,
-                            seed >= FIRST_SHAPING);
+                            seed >= FIRST_SHAPING,
+                            seed >= FIRST_RANKING);
             if (seed % ONE_CHURN_IN == 11) {
                 world.count("run.history-churn");
                 new HistoryChurn(seed).run();
@@ -115,7 +119,8 @@ public final class Simulation {
             boolean keyed,
             boolean archived,
             boolean filtering,
-            boolean shaping) {
+            boolean shaping,
+            boolean ranking) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -155,6 +160,9 @@ public final class Simulation {
         leases.start();
         if (shaping && rollout == null) {
             workload.startShapes();
+        }
+        if (ranking && rollout == null) {
+            workload.startRanking();
         }
         workload.start();
         if (keyed) {

@@ -94,6 +94,14 @@ class SimulationTest {
     }
 
     @Test
+    void everyPromiseHoldsForOrdersAndRoutes() {
+        Seeds.Summary summary = Seeds.run(Simulation.FIRST_RANKING, SEEDS / 40, failure -> {});
+
+        assertThat(summary.failures).map(Seeds::headline).isEmpty();
+        assertThat(summary.totals.get("read.ranked")).isPositive();
+    }
+
+    @Test
     void aSeedGivesTheSameRunWithOrWithoutATrace() {
         List<Long> fingerprints = LongStream.rangeClosed(1, 8)
                 .parallel()

@@ -25,7 +25,7 @@ public record Place(double lat, double lon) {
             return new Vector(y * other.z - z * other.y, z * other.x - x * other.z, x * other.y - y * other.x);
         }
 
-        private Vector plus(double times, Vector other) {
+        Vector plus(double times, Vector other) {
             return new Vector(x + times * other.x, y + times * other.y, z + times * other.z);
         }
 

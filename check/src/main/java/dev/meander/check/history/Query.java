@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param item {@code layer/id} for a get, else empty
  * @param bare whether values are left out
  * @param polygon if given, takes the place of the circle, which encloses it
+ * @param ranking only with the kinds {@link Kind#SORTED} and {@link Kind#NEAREST}
  */
 public record Query(
         Kind kind,
@@ -22,7 +23,8 @@ public record Query(
         String item,
         boolean bare,
         List<Where> where,
-        @Nullable Polygon polygon) {
+        @Nullable Polygon polygon,
+        @Nullable Ranking ranking) {
     /** More than half the globe. */
     public static final double EVERYWHERE = 20_100_000;
 
@@ -44,15 +46,15 @@ public record Query(
     }
 
     public static Query search(Kind kind, Place centre, double radius, List<String> layers) {
-        return new Query(kind, centre, radius, 0, layers, "", false, List.of(), null);
+        return new Query(kind, centre, radius, 0, layers, "", false, List.of(), null, null);
     }
 
     public static Query nearest(Place centre, double radius, int limit, List<String> layers) {
-        return new Query(Kind.NEAREST, centre, radius, limit, layers, "", false, List.of(), null);
+        return new Query(Kind.NEAREST, centre, radius, limit, layers, "", false, List.of(), null, null);
     }
 
     public static Query get(String item) {
-        return new Query(Kind.GET, new Place(0, 0), EVERYWHERE, 0, List.of(), item, false, List.of(), null);
+        return new Query(Kind.GET, new Place(0, 0), EVERYWHERE, 0, List.of(), item, false, List.of(), null, null);
     }
 
     public static Query everything(Kind kind, List<String> layers) {
@@ -60,19 +62,23 @@ public record Query(
     }
 
     public Query withoutValues() {
-        return new Query(kind, centre, radius, limit, layers, item, true, where, polygon);
+        return new Query(kind, centre, radius, limit, layers, item, true, where, polygon, ranking);
     }
 
     public Query inPagesOf(int items) {
-        return new Query(Kind.PAGED, centre, radius, items, layers, item, bare, where, polygon);
+        return new Query(Kind.PAGED, centre, radius, items, layers, item, bare, where, polygon, ranking);
     }
 
     public Query filtered(List<Where> conditions) {
-        return new Query(kind, centre, radius, limit, layers, item, bare, conditions, polygon);
+        return new Query(kind, centre, radius, limit, layers, item, bare, conditions, polygon, ranking);
     }
 
     public Query within(Polygon shape) {
-        return new Query(kind, centre, radius, limit, layers, item, bare, where, shape);
+        return new Query(kind, centre, radius, limit, layers, item, bare, where, shape, ranking);
+    }
+
+    public Query rankedBy(Ranking first) {
+        return new Query(kind, centre, radius, limit, layers, item, bare, where, polygon, first);
     }
 
     public boolean takes(String layer) {

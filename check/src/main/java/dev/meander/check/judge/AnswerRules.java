@@ -18,6 +18,7 @@ import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Promise;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Ranking;
 import dev.meander.check.judge.Life.State;
 import java.time.Duration;
 import java.util.Arrays;
@@ -70,7 +71,14 @@ final class AnswerRules {
             judgeOrder(read, rows);
         }
         boolean full = query.kind() == Kind.NEAREST && rows.size() >= query.limit();
-        judgeAbsent(read, shown, full ? query.centre().metersTo(rows.getLast().place()) : query.radius());
+        boolean shrinks = full && query.ranking() == null;
+        Scope inner = new Scope(
+                query, shrinks ? query.centre().metersTo(rows.getLast().place()) : query.radius(), -TOLERANCE);
+        judgeAbsent(read, shown, full && !shrinks ? inner.before(standing(query, rows.getLast())) : inner);
+    }
+
+    private static Ranking.Standing standing(Query query, Copy copy) {
+        return Objects.requireNonNull(query.ranking()).standing(query.centre(), copy.place(), copy.fields());
     }
 
     /** A count takes in every item that had to be inside, and at most those that may have been. */
@@ -134,6 +142,14 @@ final class AnswerRules {
                 EXACT, "  streamed in several pages", searched && query.kind() == Kind.STREAM && read.pages() > 1);
         verdicts.count(EXACT, "  with conditions", searched && !query.where().isEmpty());
         verdicts.count(EXACT, "  in a polygon", searched && query.polygon() != null);
+        verdicts.count(
+                EXACT,
+                "  by a field",
+                searched && query.ranking() != null && !query.ranking().order().isEmpty());
+        verdicts.count(
+                EXACT,
+                "  along a route",
+                searched && query.ranking() != null && query.ranking().hasRoute());
         verdicts.count(EXACT, "  page by page", searched && query.kind() == Kind.PAGED);
         verdicts.count(EXACT, "exports", call.ok() && query.kind() == Kind.EXPORT);
         verdicts.count(DURABLE, "backups restored and read", call.ok() && query.kind() == Kind.BACKUP);
@@ -211,9 +227,16 @@ final class AnswerRules {
 
             // Where a limit cuts through a tie, any of the tied items may come before the cut.
             boolean cut = query.kind() == Kind.PAGED && i % query.limit() == 0;
-            boolean ordered = (a.place().equals(b.place()) && !cut)
+            Ranking ranking = query.ranking();
+            boolean tied = a.place().equals(b.place())
+                    && (ranking == null
+                            || standing(query, a).rank() == standing(query, b).rank());
+            boolean ordered = (tied && !cut)
                     ? Arrays.compareUnsigned(byLayerAndId(a), byLayerAndId(b)) <= 0
-                    : query.centre().metersTo(a.place()) <= query.centre().metersTo(b.place()) + TOLERANCE;
+                    : ranking != null
+                            ? !ranking.precedes(standing(query, b), standing(query, a), TOLERANCE)
+                            : query.centre().metersTo(a.place())
+                                    <= query.centre().metersTo(b.place()) + TOLERANCE;
             if (!ordered) {
                 wrong(EXACT, read, "has " + a + " before " + b);
             }
@@ -224,9 +247,8 @@ final class AnswerRules {
         return (Query.layerOf(copy.item()) + "\0" + Query.idOf(copy.item())).getBytes(UTF_8);
     }
 
-    private void judgeAbsent(Read read, Map<String, Copy> shown, double radius) {
+    private void judgeAbsent(Read read, Map<String, Copy> shown, Scope scope) {
         Query query = read.query();
-        Scope scope = new Scope(query, radius, -TOLERANCE);
         Iterable<Life> lives = query.kind() == Kind.GET
                 ? Stream.ofNullable(history.lives.get(query.item())).toList()
                 : history.livesIn(query.layers());

@@ -60,7 +60,10 @@ final class TieRules {
 
     void judge(Read read) {
         Query query = read.query();
-        if (query.limit() == 0 || !read.call().ok()) {
+        // Under an order, the items on one point are not all tied.
+        if (query.limit() == 0
+                || !read.call().ok()
+                || (query.ranking() != null && !query.ranking().order().isEmpty())) {
             return;
         }
         List<Copy> rows = Arrays.stream(read.copies()).mapToObj(history::copy).toList();

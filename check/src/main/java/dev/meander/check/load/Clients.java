@@ -13,6 +13,7 @@ import dev.meander.check.history.Place;
 import dev.meander.check.history.Promise;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Ranking;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.WatchTerms;
@@ -387,13 +388,20 @@ public final class Clients implements AutoCloseable {
                 .toArray();
         double distanceError = answer.rows().stream()
                 .filter(_ -> query.searches())
-                .mapToDouble(row -> Math.abs(
-                        row.distance() - query.centre().metersTo(row.copy().place())))
+                .mapToDouble(row -> distanceError(query, row))
                 .max()
                 .orElse(0);
         Read read = new Read(query, call, copies, answer.pages(), distanceError, answer.route());
         recorder.add(read);
         return new Seen(read, answer.rows());
+    }
+
+    private static double distanceError(Query query, Door.Row row) {
+        Ranking.Standing right = Objects.requireNonNullElse(query.ranking(), Ranking.by(""))
+                .standing(query.centre(), row.copy().place(), Map.of());
+        return Math.max(
+                Math.abs(row.distance() - right.meters()),
+                Math.max(right.leastAlong() - row.along(), row.along() - right.mostAlong()));
     }
 
     private Call ended(Role role, Door door, long start, boolean bounded, @Nullable MeanderException failure) {

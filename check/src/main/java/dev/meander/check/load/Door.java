@@ -21,7 +21,8 @@ interface Door extends AutoCloseable {
 
     record Saved(long version, @Nullable Boolean existed) {}
 
-    record Row(Copy copy, double distance) {}
+    /** {@code along} is 0 without a route. */
+    record Row(Copy copy, double distance, double along) {}
 
     record Rows(List<Row> rows, int pages, @Nullable Route route) {}
 

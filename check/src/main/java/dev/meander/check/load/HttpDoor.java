@@ -13,6 +13,7 @@ import dev.meander.check.history.Place;
 import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Ranking;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.Values;
 import dev.meander.check.history.WatchTerms;
@@ -118,7 +119,17 @@ final class HttpDoor implements Door {
         if (query.limit() > 0) {
             parameters.add("limit=" + query.limit());
         }
-        if (query.kind() == Kind.SORTED) {
+        Ranking ranking = query.ranking();
+        if (ranking != null && !ranking.order().isEmpty()) {
+            parameters.add("order=" + ranking.order());
+        }
+        if (ranking != null && ranking.hasRoute()) {
+            parameters.removeIf(parameter -> parameter.matches("(lat|lon|radius_m)=.*"));
+            parameters.add("radius_m=" + ranking.meters());
+            List<List<Double>> vertices = Lists.transform(ranking.route(), place -> List.of(place.lon(), place.lat()));
+            return send("POST", target("/v1/along", parameters), Map.of("type", "LineString", "coordinates", vertices));
+        }
+        if (query.kind() == Kind.SORTED && ranking == null) {
             parameters.add("sort=distance");
         }
         if (after != null) {
@@ -325,7 +336,8 @@ final class HttpDoor implements Door {
                 version(item),
                 fields(item.path("fields")),
                 item.has("ttl_s"));
-        return new Row(copy, item.path("distance_m").asDouble(0));
+        return new Row(
+                copy, item.path("distance_m").asDouble(0), item.path("along_m").asDouble(0));
     }
 
     private static Map<String, Object> fields(JsonNode fields) {

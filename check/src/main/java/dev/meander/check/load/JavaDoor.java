@@ -13,6 +13,7 @@ import dev.meander.check.history.Place;
 import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Ranking;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.Values;
 import dev.meander.check.history.WatchTerms;
@@ -29,6 +30,7 @@ import dev.meander.client.ItemChange;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.client.RouteHit;
 import dev.meander.client.Search;
 import dev.meander.client.Watch;
 import dev.meander.client.WatchEvent;
@@ -62,7 +64,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     @Override
     public List<Copy> containing(String layer, Place place) {
         return client.containing(Search.point(place.lat(), place.lon()).layers(layer)).items().stream()
-                .map(shape -> row(shape, 0).copy())
+                .map(shape -> row(shape).copy())
                 .toList();
     }
 
@@ -150,7 +152,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     }
 
     private static Crossing crossing(WatchEvent event) {
-        Copy copy = event.item() == null ? null : row(event.item(), 0).copy();
+        Copy copy = event.item() == null ? null : row(event.item()).copy();
         return event.type() == WatchEvent.Type.READY
                 ? Crossing.READY
                 : new Crossing(
@@ -166,7 +168,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
                 change.op().label(),
                 name,
                 change.version(),
-                item == null ? null : row(item, 0).copy());
+                item == null ? null : row(item).copy());
     }
 
     private static Write request(Change change) {
@@ -207,6 +209,15 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
                 ? Search.circle(centre.lat(), centre.lon(), query.radius())
                 : Search.polygon(polygon.closed(place -> new Position(place.lat(), place.lon())))
                         .from(centre.lat(), centre.lon());
+        Ranking ranking = query.ranking();
+        if (ranking != null && ranking.hasRoute()) {
+            search = Search.along(
+                    ranking.route().stream()
+                            .map(place -> new Position(place.lat(), place.lon()))
+                            .toList(),
+                    ranking.meters());
+        }
+        search = ranking == null || ranking.order().isEmpty() ? search : search.orderBy(ranking.order());
         search = query.layers().isEmpty() ? search : search.layers(query.layers());
         for (Where where : query.where()) {
             search = search.where(where.toString());
@@ -234,17 +245,22 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
             }
             case GET ->
                 client.get(Query.layerOf(query.item()), Query.idOf(query.item()))
-                        .ifPresent(item -> rows.add(row(item, 0)));
-            case EXPORT, BACKUP -> client.export(query.layers(), page -> page.forEach(item -> rows.add(row(item, 0))));
+                        .ifPresent(item -> rows.add(row(item)));
+            case EXPORT, BACKUP -> client.export(query.layers(), page -> page.forEach(item -> rows.add(row(item))));
         }
-        pages.forEach(page -> page.hits().forEach(hit -> rows.add(row(hit.item(), hit.distanceMeters()))));
+        for (Answer page : pages) {
+            for (RouteHit hit : page.routeHits()) {
+                double along = Double.isNaN(hit.alongMeters()) ? 0 : hit.alongMeters();
+                rows.add(new Row(row(hit.item()).copy(), hit.distanceMeters(), along));
+            }
+        }
         return new Rows(
                 rows,
                 pages.size(),
                 pages.isEmpty() ? null : route(pages.getLast().explain()));
     }
 
-    private static Row row(Item item, double distance) {
+    private static Row row(Item item) {
         Copy copy = new Copy(
                 0,
                 item.layer() + "/" + item.id(),
@@ -253,7 +269,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
                 item.version(),
                 item.fields(),
                 item.timeLeft() != null);
-        return new Row(copy, distance);
+        return new Row(copy, 0, 0);
     }
 
     private static Route route(Explain explain) {

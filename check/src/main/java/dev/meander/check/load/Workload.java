@@ -9,6 +9,7 @@ import dev.meander.check.history.Place;
 import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Ranking;
 import dev.meander.check.load.Clients.Seen;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,13 +99,31 @@ public final class Workload implements Load {
         return random.nextInt(4) == 0 ? search.filtered(Tags.conditions(random)) : search;
     }
 
-    /** One search in eight is cut down to a polygon, and one nearest search in eight goes on page by page. */
+    /** One search in eight is cut down to a polygon, and one nearest search in eight goes on page by page. A third of the other sorted ones are ranked. */
     static Query varied(Query search, RandomGenerator random) {
         Query query = sometimesFiltered(sometimesBare(search, random), random);
         if (query.radius() > 1 && query.radius() < Query.EVERYWHERE / 4 && random.nextInt(8) == 0) {
             query = query.within(Polygon.random(query.centre(), query.radius(), random));
         }
-        return query.kind() == Kind.NEAREST && random.nextInt(8) == 0 ? query.inPagesOf(query.limit() + 10) : query;
+        if (query.kind() == Kind.NEAREST && random.nextInt(8) == 0) {
+            return query.inPagesOf(query.limit() + 10);
+        }
+        return (query.kind() == Kind.NEAREST || query.kind() == Kind.SORTED) && random.nextInt(3) == 0
+                ? ranked(query, random)
+                : query;
+    }
+
+    private static Query ranked(Query search, RandomGenerator random) {
+        String order = random.nextBoolean() ? "battery" : "-battery";
+        boolean along = search.polygon() == null
+                && search.radius() > 1
+                && search.radius() < Query.EVERYWHERE / 4
+                && random.nextBoolean();
+        return search.rankedBy(
+                along
+                        ? Ranking.randomRoute(
+                                random.nextInt(5) == 0 ? order : "", search.centre(), search.radius(), random)
+                        : Ranking.by(order));
     }
 
     /** Replies without values are packed in another way. */

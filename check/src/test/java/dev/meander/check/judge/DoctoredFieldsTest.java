@@ -24,6 +24,7 @@ import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Promise;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Ranking;
 import dev.meander.check.history.Where;
 import java.util.List;
 import java.util.Map;
@@ -157,6 +158,27 @@ class DoctoredFieldsTest {
         story.events.add(new Read(
                 CIRCLE.inPagesOf(page), ok(3, 4), new int[] {story.number(second), story.number(first)}, 2, 0, null));
         assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of(EXACT));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-battery, true", "battery, false"})
+    void aLimitTakesTheFirstByItsOrderThoughAnotherIsNearer(String order, boolean allowed) {
+        story.events.add(
+                new Write(Change.of("bikes/b", NEAR, "w").with(Extras.put(Map.of("battery", 5.0))), ok(1, 2), 1, null));
+        story.read(Query.nearest(HERE, 1000, 1, List.of()).rankedBy(Ranking.by(order)), ok(3, 4), first);
+        assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of(EXACT));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2"})
+    void itemsComeInOrderAlongARoute(boolean fromHere, int limit) {
+        Copy second = story.write("b", NEAR, ok(1, 2), 1);
+        Ranking route = new Ranking("", fromHere ? List.of(HERE, NEAR) : List.of(NEAR, HERE), 10);
+        story.read(
+                Query.nearest(HERE, 1000, limit, List.of()).rankedBy(route),
+                ok(3, 4),
+                List.of(first, second).subList(0, limit).toArray(Copy[]::new));
+        assertThat(story.broken()).isEqualTo(fromHere ? List.of() : List.of(EXACT));
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.gateway.json.ParametersJson;
+import dev.meander.geo.Position;
 import dev.meander.protocol.Concurrently;
 import dev.meander.protocol.Principal;
 import dev.meander.wire.AccessGrant.Right;
@@ -93,8 +94,12 @@ final class ManyReads {
         Result result = new Result();
         try {
             Target target = new Target();
-            read.readInto(target::add);
+            List<List<Position>> routes = new ArrayList<>();
+            read.readInto(target::add, routes::add);
             String op = target.required("op");
+            if (routes.size() != (op.equals("along") ? 1 : 0)) {
+                throw Errors.invalid("the op along has one route, a GeoJSON LineString, and no other op has any");
+            }
             switch (op) {
                 case "get" -> {
                     String layer = target.has("layer") ? target.required("layer") : Item.DEFAULT_LAYER;
@@ -103,6 +108,13 @@ final class ManyReads {
                 case "near" ->
                     planSearch(SearchCalls.asked(allowed(target), SearchCalls.circle(target), client), result);
                 case "box" -> planSearch(SearchCalls.asked(allowed(target), SearchCalls.edges(target), client), result);
+                case "along" -> {
+                    planSearch(
+                            SearchCalls.asked(allowed(target), SearchCalls.corridor(target, routes.getFirst()), client),
+                            result);
+                    result.conditionMemory +=
+                            (long) SearchCalls.VERTEX_BYTES * routes.getFirst().size();
+                }
                 case "containing" -> planLookup(ShapeCalls.Asked.of(allowed(target), client), result);
                 case "count" -> {
                     Search search = SearchCalls.matching(allowed(target), SearchCalls.boxOrCircle(target));
@@ -111,7 +123,8 @@ final class ManyReads {
                     calls.add(() -> result.await(() -> client.count(search), count -> result.add(Json.count(count))));
                 }
                 default ->
-                    throw Errors.invalid("op must be get, near, box, count or containing, not " + Errors.quote(op));
+                    throw Errors.invalid(
+                            "op must be get, near, box, along, count or containing, not " + Errors.quote(op));
             }
         } catch (MeanderException e) {
             failed++;

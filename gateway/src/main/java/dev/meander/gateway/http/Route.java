@@ -65,6 +65,7 @@ record Route(
                 of("containing", HttpMethod.GET, "v1/containing", Access.READ, ShapeCalls::containing),
                 of("count", HttpMethod.GET, "v1/count", Access.READ, SearchCalls::count),
                 of("within", HttpMethod.POST, "v1/within", Access.READ, SearchCalls::within),
+                of("along", HttpMethod.POST, "v1/along", Access.READ, SearchCalls::along),
                 of("count", HttpMethod.POST, "v1/count", Access.READ, SearchCalls::countWithin),
                 of("grid", HttpMethod.GET, "v1/grid", Access.READ, TileCalls::grid),
                 of("tile", HttpMethod.GET, "v1/tiles/{layer}/{z}/{x}/{y}.mvt", Access.READ, TileCalls::tile),

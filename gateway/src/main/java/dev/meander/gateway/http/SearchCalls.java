@@ -9,12 +9,16 @@ import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.GeoJson;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
+import dev.meander.geo.Position;
 import dev.meander.protocol.Areas;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Turns parameters into searches. */
 final class SearchCalls {
+    /** What each vertex of a route takes in memory. */
+    static final int VERTEX_BYTES = 200;
+
     private SearchCalls() {}
 
     static void near(Exchange exchange) {
@@ -27,6 +31,26 @@ final class SearchCalls {
 
     static void within(Exchange exchange) {
         withPolygon(exchange, exchange.takeBody(), area -> answer(exchange, area));
+    }
+
+    static void along(Exchange exchange) {
+        byte[] body = exchange.takeBody();
+        BackgroundParse.run(
+                exchange,
+                body,
+                built -> {
+                    List<Position> route = GeoJson.route(body);
+                    built.accept((long) VERTEX_BYTES * route.size());
+                    return corridor(exchange.target(), route);
+                },
+                area -> answer(exchange, area));
+    }
+
+    static Search corridor(Target target, List<Position> route) {
+        if (target.has("sort")) {
+            throw invalid("the items come in order along the route, so it takes no sort");
+        }
+        return Search.along(route, target.number("radius_m"));
     }
 
     static void count(Exchange exchange) {
@@ -82,7 +106,12 @@ final class SearchCalls {
     static Asked asked(Target target, Search area, GuardedClient client) {
         Search search = matching(target, area);
         String limit = target.optional("limit");
-        search = limit == null ? search : search.nearest(limit(limit));
+        search = limit == null ? search : search.limit(limit(limit));
+        String order = target.optional("order");
+        if (order != null && target.has("sort")) {
+            throw invalid("give either order or sort; those that are equal by the order come nearest first");
+        }
+        search = order == null ? search : search.orderBy(order);
         String after = target.optional("after");
         search = after == null ? search : search.after(after);
         if (target.choice("sort", "distance") != null) {

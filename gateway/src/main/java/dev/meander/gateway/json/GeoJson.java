@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Reads a polygon as RFC 7946 has it: a Polygon or MultiPolygon, by itself or in a Feature or FeatureCollection. Also reads fences. */
+/** Reads a polygon as RFC 7946 has it: a Polygon or MultiPolygon, by itself or in a Feature or FeatureCollection. Also reads fences and routes. */
 public final class GeoJson {
     /** An array and up to three numbers for each vertex, and room for the rings that close themselves. */
     private static final int MAX_VALUES = 8 * Polygon.MAX_VERTICES;
@@ -57,11 +57,46 @@ public final class GeoJson {
     /** Of the value that the parser is on, which it reads to its end even if it throws. */
     static GeoJson member(JsonParser json) {
         GeoJson reader = new GeoJson();
+        reader.add(reader.wholeValue(json));
+        return reader;
+    }
+
+    /** The vertices of a LineString, by itself or as the one feature. Throws like {@link #polygon}. */
+    public static List<Position> route(byte[] body) {
+        return vertices(WriteFields.parse(body, new GeoJson()::value));
+    }
+
+    /** As {@link #member}. */
+    static List<Position> route(JsonParser json) {
+        return vertices(new GeoJson().wholeValue(json));
+    }
+
+    private static List<Position> vertices(@Nullable Object value) {
+        if (!(value instanceof Map<?, ?> object && object.get("type") instanceof String type)) {
+            throw invalid("the route must be a GeoJSON object of the type LineString");
+        }
+        return switch (type) {
+            case "LineString" ->
+                array(object.get("coordinates"), "a LineString's coordinates").stream()
+                        .map(vertex -> position(vertex, "a LineString's coordinates are an array of them"))
+                        .toList();
+            case "Feature" -> vertices(object.get("geometry"));
+            case "FeatureCollection" -> {
+                List<?> features = array(object.get("features"), "features");
+                if (features.size() != 1) {
+                    throw invalid("a route is one feature, not " + features.size());
+                }
+                yield vertices(features.getFirst());
+            }
+            default -> throw invalid("the route's type must be LineString, not " + Errors.quote(type));
+        };
+    }
+
+    private Object wholeValue(JsonParser json) {
         int depth = json.streamReadContext().getNestingDepth()
                 - (json.currentToken().isStructStart() ? 1 : 0);
         try {
-            reader.add(reader.value(json));
-            return reader;
+            return value(json);
         } finally {
             while (json.streamReadContext().getNestingDepth() > depth) {
                 json.nextToken();
@@ -190,7 +225,7 @@ public final class GeoJson {
     private Object value(JsonParser json) {
         if (++values > MAX_VALUES) {
             throw new MeanderException(
-                    ErrorCode.TOO_LARGE, "a polygon is limited to " + Polygon.MAX_VERTICES + " vertices");
+                    ErrorCode.TOO_LARGE, "a polygon or a route is limited to " + Polygon.MAX_VERTICES + " vertices");
         }
         if (json.isExpectedStartArrayToken()) {
             List<Object> list = new ArrayList<>();
@@ -243,14 +278,17 @@ public final class GeoJson {
     }
 
     private static Position position(Object value) {
+        return position(value, "a Polygon's coordinates are an array of rings of them");
+    }
+
+    private static Position position(Object value, String hint) {
         if (value instanceof List<?> pair
                 && pair.size() >= 2
                 && pair.get(0) instanceof Double lon
                 && pair.get(1) instanceof Double lat) {
             return new Position(lat, lon);
         }
-        throw invalid(
-                "a position must be [longitude, latitude]; a Polygon's coordinates are an array of rings of them");
+        throw invalid("a position must be [longitude, latitude]; " + hint);
     }
 
     private static List<?> array(@Nullable Object value, String what) {

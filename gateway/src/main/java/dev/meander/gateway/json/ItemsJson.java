@@ -23,6 +23,7 @@ public final class ItemsJson {
     private static final Label LAT = Label.of(",\"lat\":");
     private static final Label LON = Label.of(",\"lon\":");
     private static final Label DISTANCE = Label.of(",\"distance_m\":");
+    private static final Label ALONG = Label.of(",\"along_m\":");
     private static final Label VERSION = Label.of(",\"version\":\"");
     private static final Label VALUE = Label.of(",\"value\":");
     private static final Label FIELDS = Label.of(",\"fields\":");
@@ -108,6 +109,9 @@ public final class ItemsJson {
         Strings.add(out, id, 0, idLength);
         position(lat, lon);
         out.add(DISTANCE).addDouble(meters);
+        if (!Double.isNaN(row.alongMeters())) {
+            out.add(ALONG).addDouble(row.alongMeters());
+        }
         if (style.versions || style.values) {
             content(row.version(), row.rawBytes(), row.rawValueOffset(), row.valueLength());
         }

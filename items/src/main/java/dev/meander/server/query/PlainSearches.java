@@ -13,6 +13,7 @@ import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.FlatReply;
 import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Order;
 import dev.meander.protocol.WholeAnswer;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ServerStage;
@@ -83,7 +84,7 @@ public final class PlainSearches {
     private int search(QueryRequest request, Link link, FlatReply.Header header, long arrivedNanos, long nowNanos) {
         Area area = QueryRules.checkedArea(request);
         // Made under the locks, it could keep the loop waiting.
-        List<Span> covering = request.getLimit() == 0 ? area.quickCovering(this::spanOwning) : List.of();
+        List<Span> covering = Order.isNearest(request) ? List.of() : area.quickCovering(this::spanOwning);
         CausalClock clock = services.calls().causalClock();
         ByteBuffer frame;
         int rowBytes;

@@ -11,6 +11,7 @@ import dev.meander.protocol.Areas;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Order;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
@@ -22,7 +23,7 @@ final class QueryRules {
     /** As {@link #checkedArea}, and ready to be searched under the locks. */
     static Area preparedArea(QueryRequest request) {
         Area area = checkedArea(request);
-        if (request.hasPolygon() && request.getLimit() == 0) {
+        if ((request.hasPolygon() || request.hasCorridor()) && !Order.isNearest(request)) {
             // The area remembers it. Made under the locks, it could keep the loop waiting.
             var _ = area.covering();
         }
@@ -48,6 +49,16 @@ final class QueryRules {
         if (!(area instanceof Vicinity)
                 && (request.getLimit() != 0 || !request.getAfter().isEmpty())) {
             throw new IllegalArgumentException("a limit or a cursor needs a circle");
+        }
+        if (!request.getOrder().isEmpty()) {
+            var _ = new Order(request.getOrder());
+            if (request.getLimit() == 0) {
+                throw new IllegalArgumentException("an order needs a limit");
+            }
+        }
+        if ((request.hasCorridor() || !request.getOrder().isEmpty())
+                && !request.getAfter().isEmpty()) {
+            throw new IllegalArgumentException("a search with an order or a route takes no cursor");
         }
         if (request.getContaining()
                 && (!(area instanceof Circle) || request.getLimit() != 0 || request.hasGridZoom())) {

@@ -22,6 +22,7 @@ import dev.meander.protocol.Claim;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.GrantMeter;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Order;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Version4Shapes;
@@ -155,7 +156,7 @@ public final class QueryService {
     private void submit(QueryRequest request, Area area, boolean newLease, Caller reply) {
         GrantMeter meter = reply.ticket().meter();
         int mostRanges = meter == null ? 0 : meter.limits().getMaxRanges();
-        if (mostRanges != 0 && request.getLimit() == 0 && meetsMoreRanges(area, mostRanges)) {
+        if (mostRanges != 0 && !Order.isNearest(request) && meetsMoreRanges(area, mostRanges)) {
             reply.accept(Wire.failed(
                     Failure.Code.TOO_LARGE,
                     "the credentials \"" + reply.ticket().grant() + "\" may search at most " + mostRanges
@@ -186,7 +187,7 @@ public final class QueryService {
     /** The lane at the gate of a small request that has yet to be checked. */
     public long laneOf(QueryRequest request) {
         try {
-            return request.hasPolygon() ? 0 : laneOf(request, Areas.read(request));
+            return request.hasPolygon() || request.hasCorridor() ? 0 : laneOf(request, Areas.read(request));
         } catch (IllegalArgumentException invalid) {
             // It is refused at its turn.
             return 0;
@@ -309,7 +310,7 @@ public final class QueryService {
         // A nearest search's rows may all be outdone by those on the disk, while any other's answer is final.
         int rounds = guessesItsReads(request) && waitedNanos < MAX_GUESSING_NANOS ? MAX_ROUNDS : 1;
         if (ground.needsDisk() && mayWait && (ranges.rounds() < rounds || !hasSome)) {
-            ground.wantAbsent(request.getLimit() > 0, allowance(request, ranges));
+            ground.wantAbsent(Order.isNearest(request), allowance(request, ranges));
             return null;
         }
         for (int i = 0; i < reply.getGridCount(); i++) {
@@ -346,7 +347,7 @@ public final class QueryService {
             services.counters().add(NOTES_SENT, reply.getNotesCount());
             reply.setWindowMicros(windowNanos / 1000);
         }
-        if (!reply.getPageFull() || request.getLimit() > 0) {
+        if (!reply.getPageFull() || Order.isNearest(request)) {
             ground.addHints(services.map(), searched, reply);
         }
         log.add(
@@ -389,7 +390,7 @@ public final class QueryService {
 
     /** A nearest search begins with small reads. One that names its ground is past that, and reads a page's worth like any other. */
     private static boolean guessesItsReads(QueryRequest request) {
-        return request.getLimit() > 0 && request.getSpansCount() == 0;
+        return Order.isNearest(request) && request.getSpansCount() == 0;
     }
 
     /** How much to read from the disk this time: enough for the answer if most rows count, and more in each round. */

@@ -1,6 +1,11 @@
 package dev.meander.sim.check;
 
+import com.google.common.geometry.S2EdgeUtil;
 import com.google.common.geometry.S2Point;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** The ground that a read covers. Only within a tenth of a millimetre of a rim is either answer right. */
@@ -55,6 +60,50 @@ public sealed interface Area {
             S2Point normal = S2Point.normalize(
                     S2Point.crossProd(from.vector(), to.vector().sub(from.vector())));
             return normal.dotProd(point.vector().sub(from.vector())) * Point.EARTH_METERS;
+        }
+    }
+
+    /** All within the meters of a route. */
+    record Route(List<Point> vertices, double meters) implements Area {
+        private record Pass(double alongMeters, double meters) {}
+
+        @Override
+        public boolean mayHold(Point point) {
+            return metersTo(point) <= meters + SLACK_METERS;
+        }
+
+        @Override
+        public boolean mustHold(Point point) {
+            return vertices.contains(point) || metersTo(point) <= meters - SLACK_METERS;
+        }
+
+        double metersTo(Point point) {
+            return passes(point).stream().mapToDouble(Pass::meters).min().orElseThrow();
+        }
+
+        /** How far along the point may be said to be. */
+        DoubleSummaryStatistics alongMeters(Point point) {
+            double least = metersTo(point);
+            return passes(point).stream()
+                    .filter(pass -> pass.meters <= least + SLACK_METERS)
+                    .flatMapToDouble(
+                            pass -> DoubleStream.of(pass.alongMeters - SLACK_METERS, pass.alongMeters + SLACK_METERS))
+                    .summaryStatistics();
+        }
+
+        private List<Pass> passes(Point point) {
+            List<Pass> passes = new ArrayList<>();
+            double along = 0;
+            for (int i = 1; i < vertices.size(); i++) {
+                S2Point start = vertices.get(i - 1).vector();
+                S2Point end = vertices.get(i).vector();
+                S2Point nearest = S2EdgeUtil.getClosestPoint(point.vector(), start, end);
+                passes.add(new Pass(
+                        along + start.angle(nearest) * Point.EARTH_METERS,
+                        point.vector().angle(nearest) * Point.EARTH_METERS));
+                along += start.angle(end) * Point.EARTH_METERS;
+            }
+            return passes;
         }
     }
 

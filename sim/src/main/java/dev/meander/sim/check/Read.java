@@ -40,12 +40,22 @@ public record Read(Question question, String client, long begin, long end, List<
      *
      * @param from the centre of a search that is no circle
      * @param after the end of the page before
+     * @param order a field's name, perhaps after a minus, or empty
      */
     public record Terms(
             List<Clause> where,
             @Nullable Point from,
-            @Nullable PageEnd after) {
+            @Nullable PageEnd after,
+            String order) {
         public static final Terms NONE = new Terms(List.of(), null, null);
+
+        public Terms(List<Clause> where, @Nullable Point from, @Nullable PageEnd after) {
+            this(where, from, after, "");
+        }
+
+        String orderField() {
+            return order.replace("-", "");
+        }
     }
 
     /** A page's cursor, and the last of its items by distance and key. */
@@ -93,6 +103,10 @@ public record Read(Question question, String client, long begin, long end, List<
 
         public Question with(Terms other) {
             return new Question(kind, area, layers, only, limit, sorted, values, other);
+        }
+
+        public boolean isRanked() {
+            return !terms.order().isEmpty() || area instanceof Area.Route;
         }
 
         /** Where distances are measured from, if the checker knows. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Holds one read to the promises. Each item may be in the state left by its last write acknowledged before the read
@@ -19,10 +20,18 @@ final class ReadCheck {
     private final Read.Question question;
     private final Map<Name, Timeline> items;
 
+    /** Of the hits, if the search has an order or a route. */
+    private final List<Standing> standings;
+
     ReadCheck(Read read, Map<Name, Timeline> items) {
         this.read = read;
         this.question = read.question();
         this.items = items;
+        this.standings = question.isRanked()
+                ? read.hits().stream()
+                        .map(hit -> Standing.of(question, hit.item()))
+                        .toList()
+                : List.of();
     }
 
     /** Returns how many items the read was obliged to return. */
@@ -37,7 +46,12 @@ final class ReadCheck {
                 throw new Violation("nothing outside", name + " was not asked for: " + read);
             }
         }
-        if (!question.kind().isLookup()) {
+        if (question.limit() > 0 && read.hits().size() > question.limit()) {
+            throw new Violation("nothing outside", "more than the limit: " + read);
+        }
+        if (question.isRanked()) {
+            checkRanks();
+        } else if (!question.kind().isLookup()) {
             checkDistances();
         }
         long obliged = 0;
@@ -107,7 +121,7 @@ final class ReadCheck {
                 && change.state.mustMeet(question.terms().where())
                 && (question.kind().isLookup()
                         ? change.state.mustContain(requireNonNull(question.centre()))
-                        : change.state.places.stream().allMatch(place -> mustCount(change.name, place)));
+                        : change.state.places.stream().allMatch(place -> mustCount(change, place)));
     }
 
     private boolean mayCount(Name name, Point place) {
@@ -126,12 +140,20 @@ final class ReadCheck {
                 : centre.metersTo(place) > centre.metersTo(end.place()) + marginMeters;
     }
 
-    private boolean mustCount(Name name, Point place) {
+    private boolean mustCount(Change change, Point place) {
+        Name name = change.name;
         if (!question.area().mustHold(place) || !isAfter(name, place, Area.SLACK_METERS)) {
             return false;
         }
         if (question.limit() == 0 || read.hits().size() < question.limit()) {
             return true;
+        }
+        if (question.isRanked()) {
+            String field = question.terms().orderField();
+            return (field.isEmpty() ? Set.of(Optional.empty()) : change.state.field(field))
+                    .stream()
+                            .map(value -> Standing.of(question, name, place, value))
+                            .allMatch(standing -> standings.stream().anyMatch(standing::outranks));
         }
         Hit last = read.hits().getLast();
         if (place.isAt(last.item().lat(), last.item().lon())) {
@@ -146,10 +168,19 @@ final class ReadCheck {
         return centre != null && centre.metersTo(place) < last.distanceMeters() - Area.SLACK_METERS;
     }
 
-    private void checkDistances() {
-        if (question.limit() > 0 && read.hits().size() > question.limit()) {
-            throw new Violation("nothing outside", "more than the limit: " + read);
+    private void checkRanks() {
+        for (int i = 0; i < standings.size(); i++) {
+            Hit hit = read.hits().get(i);
+            if (!(Math.abs(standings.get(i).meters() - hit.distanceMeters()) <= Area.SLACK_METERS)) {
+                throw new Violation("wrong distance", hit + " is at " + standings.get(i) + ": " + read);
+            }
+            if (i > 0 && standings.get(i).precedes(standings.get(i - 1))) {
+                throw new Violation("wrong order", read.hits().get(i - 1) + " came before " + hit + ": " + read);
+            }
         }
+    }
+
+    private void checkDistances() {
         Hit previous = null;
         for (Hit hit : read.hits()) {
             Point centre = question.centre();

@@ -142,7 +142,7 @@ final class State {
                 : ttlMillis > 0 && Details.isFleeting(ttlMillis) == Details.isFleeting(left.toMillis());
     }
 
-    private Set<Optional<Object>> field(String name) {
+    Set<Optional<Object>> field(String name) {
         return fields.computeIfAbsent(name, _ -> new HashSet<>());
     }
 

@@ -213,6 +213,9 @@ public final class SimClient {
         begin(() -> {
             Reading reading = new Reading(question, pace, done);
             world.trace(() -> computer + " begins " + question);
+            if (question.isRanked()) {
+                world.count("read.ranked");
+            }
             switch (question.kind()) {
                 case SEARCH ->
                     reading.once(client.search(toSearch(question)), answer -> {
@@ -495,6 +498,12 @@ public final class SimClient {
                 Search.polygon(List.of(Stream.of(a, b, c)
                         .map(corner -> new Position(corner.lat(), corner.lon()))
                         .toList()));
+            case Area.Route(List<Point> vertices, double meters) ->
+                Search.along(
+                        vertices.stream()
+                                .map(vertex -> new Position(vertex.lat(), vertex.lon()))
+                                .toList(),
+                        meters);
             case Area.Box box -> Search.box(box.south(), box.west(), box.north(), box.east());
         };
         search = question.layers().isEmpty() ? search : search.layers(question.layers());
@@ -509,6 +518,7 @@ public final class SimClient {
                 ? search
                 : search.from(terms.from().lat(), terms.from().lon());
         search = terms.after() == null ? search : search.after(terms.after().cursor());
+        search = terms.order().isEmpty() ? search : search.orderBy(terms.order());
         search = question.sorted() ? search.sorted() : search;
         return question.values() ? search : search.withoutValues();
     }

@@ -79,6 +79,13 @@ public final class Town {
         return triangle.thicknessMeters() > meters / 100 ? triangle : box();
     }
 
+    /** Through places, so it often stands still or retraces itself. */
+    public Area.Route route() {
+        return new Area.Route(
+                Stream.generate(this::place).limit(world.between(2, 8)).toList(),
+                world.chance(0.1) ? 0 : meters * world.random().nextDouble(world.chance(0.5) ? 0.2 : 2));
+    }
+
     /** One triangle, or enough that their cells must be cut. */
     public Shaping.Outline outline() {
         return Shaping.Outline.of(Stream.generate(this::shape)

@@ -97,7 +97,7 @@ public final class Watcher {
                             "" + i,
                             List.of(List.of(
                                     Lists.transform(List.of(a, b, c), at -> new Position(at.lat(), at.lon())))));
-                case Area.Box box -> throw new IllegalArgumentException(box + " cannot be a fence");
+                case Area other -> throw new IllegalArgumentException(other + " cannot be a fence");
             }
         }
         return fences.build();

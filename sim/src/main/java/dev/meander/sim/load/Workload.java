@@ -53,6 +53,7 @@ public final class Workload {
     private boolean filtering;
     private boolean keyed;
     private boolean shaping;
+    private boolean ranking;
     private boolean stopped;
 
     /** Large values make a server with little memory evict ranges. */
@@ -107,6 +108,11 @@ public final class Workload {
     /** Makes many of the items that change into shapes, looks those up, and has puts depend on them. Before {@link #start}. */
     public void startShapes() {
         shaping = true;
+    }
+
+    /** Gives most searches an order or a route. */
+    public void startRanking() {
+        ranking = true;
     }
 
     /** Adds fairs: layers whose items get every kind of write, and which are dropped a few times meanwhile. */
@@ -427,10 +433,14 @@ public final class Workload {
                 : LAYERS.stream().filter(layer -> world.chance(0.5)).toList();
         boolean values = world.chance(0.85);
         Area area = world.chance(0.12) ? town.box() : world.chance(0.12) ? town.shape() : town.circle();
+        area = ranking && world.chance(0.4) ? town.route() : area;
         Terms terms = new Terms(
                 world.chance(filtering ? 0.6 : 0.2) ? List.of(filter(3)) : where(0.3),
-                area instanceof Area.Circle ? null : town.place(),
-                null);
+                area instanceof Area.Circle || area instanceof Area.Route ? null : town.place(),
+                null,
+                ranking && world.chance(area instanceof Area.Route ? 0.2 : 0.8)
+                        ? world.pick(List.of("n", "-n", "-n", "s"))
+                        : "");
         int roll = world.random().nextInt(100);
         if (roll < 10) {
             return Question.get(world.pick(world.chance(0.5) ? bouncers : drifters).name);
@@ -438,10 +448,17 @@ public final class Workload {
             return Question.export(layers);
         } else if (roll < 18) {
             return new Question(Kind.COUNT, area, layers, null, 0, false, values, terms);
-        } else if (roll < 45) {
+        } else if (roll < (ranking ? 80 : 45)) {
             return new Question(Kind.SEARCH, area, layers, null, (int) world.between(1, 60), true, values, terms);
         }
         return new Question(
-                roll < 65 ? Kind.STREAM : Kind.SEARCH, area, layers, null, 0, world.chance(0.15), values, terms);
+                roll < (ranking ? 90 : 65) ? Kind.STREAM : Kind.SEARCH,
+                area,
+                layers,
+                null,
+                0,
+                world.chance(0.15),
+                values,
+                terms);
     }
 }

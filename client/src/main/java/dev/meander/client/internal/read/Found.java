@@ -21,12 +21,17 @@ public record Found(SearchSpec search, long readMillis, Trace.Snapshot trace, Li
         return rows.size() + Chunk.count(chunks);
     }
 
+    Found withoutFields() {
+        List<Row> bare = measured().stream().map(row -> row.detached(false)).toList();
+        return new Found(search.withoutFields(), readMillis, trace, List.of(), bare);
+    }
+
     /** Every item with its distance, in no particular order. */
     public List<Row> measured() {
         List<Row> all = new ArrayList<>(size());
         all.addAll(rows);
         for (Chunk chunk : chunks) {
-            Row.addAll(chunk, search.centre, all);
+            search.measure(chunk, all);
         }
         return all;
     }

@@ -29,7 +29,7 @@ final class NearestQuery extends Query {
 
     private static final int REACH_GROWTH = 4;
 
-    private final NearestRows nearest;
+    private final FirstRows nearest;
     private final Runnable onTooBig;
 
     /** Takes how far a server had come when it gave up. */
@@ -43,7 +43,7 @@ final class NearestQuery extends Query {
             Scope scope,
             Trace trace,
             SearchSpec search,
-            NearestRows nearest,
+            FirstRows nearest,
             Runnable onEnd,
             Runnable onTooBig,
             DoubleConsumer onTooSparse) {

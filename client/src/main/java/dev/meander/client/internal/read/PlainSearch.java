@@ -90,7 +90,7 @@ final class PlainSearch implements Calls.FlatReplies {
             Scope scope, SearchSpec search, Trace trace, Consumer<List<Chunk>> onRows, Supplier<Query> otherwise) {
         Cluster cluster = scope.cluster;
         Area area = search.area;
-        if (area instanceof ClippedCircle || (search.limit > 0 && !(area instanceof Circle))) {
+        if (area instanceof ClippedCircle || (search.isNearest() && !(area instanceof Circle))) {
             return false;
         }
         Route route = cluster.map.route(new Key(search.centre.cell(), 0));
@@ -99,7 +99,7 @@ final class PlainSearch implements Calls.FlatReplies {
         }
         List<Piece> pieces = List.of();
         Peer peer;
-        if (search.limit > 0 || NearestQuery.isEverywhere(cluster, route)) {
+        if (search.isNearest() || NearestQuery.isEverywhere(cluster, route)) {
             peer = cluster.replicas.best(
                     route, NearestQuery.around(cluster, route, search.centre), any -> true, List.of());
         } else {
@@ -131,8 +131,7 @@ final class PlainSearch implements Calls.FlatReplies {
     }
 
     private boolean send(List<Piece> pieces) {
-        QueryRequest request = search.request(search.area)
-                .setLimit(search.limit)
+        QueryRequest request = search.limited(search.request(search.limit > 0 ? search.vicinity() : search.area))
                 .setPageBytes(Query.soleReplyBytes(search, scope.options))
                 .setWindowMicros(FlatRequest.SOLE_WINDOW)
                 .build();

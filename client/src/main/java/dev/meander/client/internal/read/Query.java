@@ -242,7 +242,7 @@ class Query extends GroundRead<Piece> {
             cluster.outages.served(span);
             useful = useful || ground.overlaps(span);
         }
-        boolean pageFull = reply.getPageFull() && search.limit == 0;
+        boolean pageFull = reply.getPageFull() && !search.isNearest();
         if (useful && !take(ask, message, answered)) {
             if (window.keepsMissing()) {
                 noteRefusal("its replies do not reach back to the start of the search");
@@ -250,7 +250,7 @@ class Query extends GroundRead<Piece> {
             }
             return;
         }
-        paging |= pageFull;
+        paging |= pageFull && search.limit == 0;
         if (reply.getHintsCount() > 0) {
             cluster.misrouted(reply.getHintsList());
         }

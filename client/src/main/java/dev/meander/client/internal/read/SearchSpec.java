@@ -7,11 +7,13 @@ import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Vicinity;
 import dev.meander.protocol.Areas;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.Order;
 import dev.meander.wire.QueryRequest;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link dev.meander.client.Search} asks for, already checked. Immutable. */
 public final class SearchSpec {
-    /** Which items of the area count. */
+    /** Which items of the area count, and which of them come first. */
     public record Criteria(
-            List<String> layers, Filter where, @Nullable Bookmark after) {
-        static final Criteria NONE = new Criteria(List.of(), Filter.ALL, null);
+            List<String> layers,
+            Filter where,
+            @Nullable Bookmark after,
+            @Nullable Order order) {
+        static final Criteria NONE = new Criteria(List.of(), Filter.ALL, null, null);
     }
 
     public final Area area;
@@ -98,11 +103,41 @@ public final class SearchSpec {
     }
 
     public SearchSpec layers(List<String> layers) {
-        return with(new Criteria(layers, criteria.where, criteria.after));
+        return with(new Criteria(layers, criteria.where, criteria.after, criteria.order));
     }
 
     public SearchSpec after(Bookmark after) {
-        return with(new Criteria(criteria.layers, criteria.where, after));
+        return with(new Criteria(criteria.layers, criteria.where, after, criteria.order));
+    }
+
+    public SearchSpec orderedBy(Order order) {
+        return with(new Criteria(criteria.layers, criteria.where, criteria.after, order))
+                .sorted();
+    }
+
+    /** Whether a field or a route goes before the distance. */
+    public boolean isRanked() {
+        return criteria.order != null || corridor() != null;
+    }
+
+    /** Whether its area shrinks as items are found. */
+    boolean isNearest() {
+        return limit > 0 && !isRanked();
+    }
+
+    public @Nullable Corridor corridor() {
+        return (area instanceof ClippedCircle clipped ? clipped.shape() : area) instanceof Corridor along
+                ? along
+                : null;
+    }
+
+    /** Adds the chunk's rows, with all that sorting them goes by. */
+    void measure(Chunk chunk, List<Row> into) {
+        if (isRanked()) {
+            Row.addRanked(chunk, centre, corridor(), criteria.order, into);
+        } else {
+            Row.addAll(chunk, centre, into);
+        }
     }
 
     /** The same for searches that find the same items in the same order, whatever their limits and cursors. */
@@ -138,9 +173,14 @@ public final class SearchSpec {
         return Chunk.memory(chunks) + (sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0);
     }
 
-    /** Only names and positions. */
+    /** Only names and positions, and so without any order by a field. */
     SearchSpec bare() {
-        return withoutValues().withoutFields();
+        Criteria unordered = new Criteria(criteria.layers, criteria.where, criteria.after, null);
+        return new SearchSpec(area, centre, unordered, limit, sorted, false, false);
+    }
+
+    SearchSpec withFields() {
+        return new SearchSpec(area, centre, criteria, limit, sorted, values, true);
     }
 
     /** The area, with a circle that can shrink. */
@@ -169,12 +209,19 @@ public final class SearchSpec {
         return Areas.write(part, criteria.after == null ? request : request.setAfter(criteria.after.toWire()));
     }
 
+    QueryRequest.Builder limited(QueryRequest.Builder request) {
+        return limit > 0 && criteria.order != null
+                ? request.setLimit(limit).setOrder(criteria.order.toString())
+                : request.setLimit(limit);
+    }
+
     @Override
     public String toString() {
-        return (limit > 0 ? "nearest " + limit + " in " : "")
+        return (limit > 0 ? (isRanked() ? "first " : "nearest ") + limit + " in " : "")
                 + area
                 + (criteria.layers.isEmpty() ? "" : " of " + criteria.layers)
-                + (criteria.where.isEmpty() ? "" : " where " + criteria.where);
+                + (criteria.where.isEmpty() ? "" : " where " + criteria.where)
+                + (criteria.order == null ? "" : " by " + criteria.order);
     }
 
     public SearchSpec around(Circle circle) {
@@ -186,7 +233,7 @@ public final class SearchSpec {
     }
 
     public SearchSpec where(Filter where) {
-        return with(new Criteria(criteria.layers, where, criteria.after));
+        return with(new Criteria(criteria.layers, where, criteria.after, criteria.order));
     }
 
     private SearchSpec with(Criteria other) {

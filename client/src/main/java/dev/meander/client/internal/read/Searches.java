@@ -1,9 +1,13 @@
 package dev.meander.client.internal.read;
 
+import dev.meander.client.ErrorCode;
+import dev.meander.client.internal.call.AwaitMap;
+import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Geo;
+import dev.meander.protocol.Protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,10 +21,36 @@ public final class Searches {
 
     private Searches() {}
 
+    /** Runs the task once the servers are known to have all that the search needs, or else fails. */
+    public static void ifSupported(Scope scope, SearchSpec search, Runnable task) {
+        if (!search.isRanked()) {
+            task.run();
+            return;
+        }
+        AwaitMap.forVersion(scope, () -> {
+            if (scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7) {
+                task.run();
+            } else {
+                scope.fail(
+                        Errors.onLoop(
+                                ErrorCode.INVALID,
+                                "a search with an order or along a route needs servers of 0.7.0; upgrade them, and run 'meander upgrade'"));
+            }
+        });
+    }
+
     public static void whole(Scope scope, SearchSpec search, Consumer<Found> onFound) {
+        if (search.criteria.order() != null && !search.attributes) {
+            whole(scope, search.withFields(), found -> onFound.accept(found.withoutFields()));
+            return;
+        }
         Trace trace = new Trace();
         if (search.limit > MAX_SERVER_LIMIT) {
-            guessThenRead(scope, trace, search, onFound);
+            if (search.isRanked()) {
+                readAll(scope, trace, search, onFound);
+            } else {
+                guessThenRead(scope, trace, search, onFound);
+            }
             return;
         }
         Consumer<List<Chunk>> onRows = chunks -> {
@@ -34,9 +64,11 @@ public final class Searches {
                 search,
                 trace,
                 onRows,
-                () -> search.limit > 0
-                        ? nearest(scope, trace, search, onFound)
-                        : everything(scope, trace, search, onFound));
+                () -> search.limit == 0
+                        ? everything(scope, trace, search, onFound)
+                        : search.isRanked()
+                                ? ranked(scope, trace, search, onFound)
+                                : nearest(scope, trace, search, onFound));
     }
 
     private static Query everything(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
@@ -127,11 +159,22 @@ public final class Searches {
     }
 
     private static Query nearest(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
-        NearestRows rows = new NearestRows(scope, search, search.limit);
+        FirstRows rows = new FirstRows(scope, search, search.limit);
         Runnable wide = () -> guessThenRead(scope, trace, search, onFound);
         DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onFound);
         return new NearestQuery(
                 scope, trace, search, rows, () -> onFound.accept(rows.found(search, trace)), wide, sparse);
+    }
+
+    private static Query ranked(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
+        FirstRows rows = new FirstRows(scope, search, search.limit);
+        Runnable onTooBig = () -> readAll(scope, trace, search, onFound);
+        return new RankedQuery(scope, trace, search, rows, () -> onFound.accept(rows.found(search, trace)), onTooBig);
+    }
+
+    /** For a first N by rank that does not fit one reply. */
+    private static void readAll(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
+        readWithin(scope, trace, search, search.centre.radiusMeters(), onFound);
     }
 
     /** For a nearest N that does not fit one reply: a smaller search without values shows how dense the ground is. */
@@ -150,13 +193,13 @@ public final class Searches {
         nearest(scope, trace, search.bare().nearest(probed), onProbed).resume();
     }
 
-    /** Pages through all within the radius and keeps the nearest N; widens it if it held fewer. */
+    /** Pages through all within the radius and keeps the first N; widens it if it held fewer. */
     private static void readWithin(
             Scope scope, Trace trace, SearchSpec search, double radiusMeters, Consumer<Found> onFound) {
         double widest = search.centre.radiusMeters();
         double radius = radiusMeters >= Math.min(widest, Geo.MAX_DISTANCE_METERS) ? widest : radiusMeters;
         SearchSpec within = search.everythingWithin(radius);
-        NearestRows rows = new NearestRows(scope, within, search.limit);
+        FirstRows rows = new FirstRows(scope, within, search.limit);
         new Query(scope, trace, within, rows, () -> {
                     if (rows.rows().size() == search.limit || radius == widest) {
                         onFound.accept(rows.found(search, trace));

@@ -5,12 +5,14 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.protobuf.ByteString;
 import dev.meander.client.Item;
 import dev.meander.geo.Circle;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.KeySort;
+import dev.meander.protocol.Order;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.WireItem;
@@ -40,6 +42,22 @@ public final class Row {
         return byKey != 0 ? byKey : byName(a, b);
     };
 
+    /**
+     * What goes before the distance, in a search with an order or a route.
+     *
+     * @param rank with the rest, as an {@link Order} has them. Without one it is how far along the row is.
+     */
+    private record Standing(double rank, int rest, double alongMeters) {
+        static final Standing NONE = new Standing(0, 0, Double.NaN);
+    }
+
+    private static final Comparator<Row> BY_RANK = (a, b) -> a.standing.rank != b.standing.rank
+            ? Double.compare(a.standing.rank, b.standing.rank)
+            : Integer.compare(a.standing.rest, b.standing.rest);
+
+    private static final Comparator<Row> RANKED_LISTING = BY_RANK.thenComparing(LISTING);
+    public static final Comparator<Row> RANKED_CUTTING = BY_RANK.thenComparing(CUTTING);
+
     public final Chunk chunk;
     public final int headAt;
     public final int valueAt;
@@ -47,6 +65,7 @@ public final class Row {
     public final int attributesAt;
     public final int attributeBytes;
     public final double distanceMeters;
+    private Standing standing = Standing.NONE;
     private byte @Nullable [] id;
     private @Nullable ItemName name;
     private @Nullable Key key;
@@ -74,6 +93,36 @@ public final class Row {
         return rows;
     }
 
+    /** As {@link #addAll}, for rows that have their attributes if there is an order. Distances are from any corridor's route. */
+    public static void addRanked(
+            Chunk chunk, Circle centre, @Nullable Corridor corridor, @Nullable Order order, List<Row> into) {
+        for (RowGroup rows = chunk.rows(); rows.next(); ) {
+            Corridor.Offset offset = corridor == null
+                    ? new Corridor.Offset(centre.distanceMeters(rows.lat(), rows.lon()), Double.NaN)
+                    : corridor.offsetOf(rows.lat(), rows.lon());
+            Row row = new Row(chunk, rows, offset.distanceMeters());
+            if (order == null) {
+                row.standing = new Standing(offset.alongMeters(), 0, offset.alongMeters());
+            } else {
+                int at = order.find(chunk.bytes, row.attributesAt, row.attributesAt + row.attributeBytes);
+                row.standing =
+                        new Standing(order.rank(chunk.bytes, at), order.rest(chunk.bytes, at), offset.alongMeters());
+            }
+            into.add(row);
+        }
+    }
+
+    /** As {@link #listed}, for such rows. */
+    public static List<Row> listedByRank(List<Row> rows) {
+        KeySort.sort(rows, row -> row.standing.rank, RANKED_LISTING);
+        return rows;
+    }
+
+    /** NaN unless the search has a route. */
+    public double alongMeters() {
+        return standing.alongMeters;
+    }
+
     /** Whether it keeps no other row's bytes in memory. */
     public boolean isDetached() {
         return detached;
@@ -87,13 +136,15 @@ public final class Row {
 
     /** The same row, in an array of its own. */
     public Row detached() {
-        if (detached) {
-            return this;
-        }
-        Chunk own = copy(true);
+        return detached ? this : detached(true);
+    }
+
+    public Row detached(boolean withAttributes) {
+        Chunk own = copy(withAttributes);
         RowGroup only = own.rows();
         only.next();
         Row copy = new Row(own, only, distanceMeters);
+        copy.standing = standing;
         copy.detached = true;
         return copy;
     }

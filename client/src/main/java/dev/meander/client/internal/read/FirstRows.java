@@ -14,12 +14,13 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the nearest N names, each by its nearest copy, and shrinks the circle to the last of them. */
-final class NearestRows implements Results {
+/** Keeps the first N names, each by its first copy. If those are the nearest, it shrinks the circle to the last of them. */
+final class FirstRows implements Results {
     /** Replies of up to this size in all are not worth copying rows out of. */
     private static final long FEW_BYTES = 1 << 20;
 
     private final Scope scope;
+    private final SearchSpec search;
     private final int limit;
     /** If not, they send all in the area, and the bookmark's ties too. */
     private final boolean serversCut;
@@ -45,8 +46,9 @@ final class NearestRows implements Results {
     private long shedAtBytes = FEW_BYTES;
 
     /** It counts its own memory, in place of that of the call's earlier rows. */
-    NearestRows(Scope scope, SearchSpec search, int limit) {
+    FirstRows(Scope scope, SearchSpec search, int limit) {
         this.scope = scope;
+        this.search = search;
         this.after = search.criteria.after();
         this.widest = search.vicinity();
         this.area = widest;
@@ -60,7 +62,7 @@ final class NearestRows implements Results {
         names = null;
         int before = rows.size();
         for (Chunk chunk : chunks) {
-            Row.addAll(chunk, area.circle(), rows);
+            search.measure(chunk, rows);
         }
         if (after != null) {
             // Only a server's own nearest N are sure to come after it.
@@ -91,8 +93,8 @@ final class NearestRows implements Results {
         }
     }
 
-    Found found(SearchSpec search, Trace trace) {
-        return new Found(scope, search, trace, whole, rows());
+    Found found(SearchSpec asked, Trace trace) {
+        return new Found(scope, asked, trace, whole, rows());
     }
 
     private long memory() {
@@ -168,7 +170,7 @@ final class NearestRows implements Results {
         }
         uncut = 0;
         if (mayRepeat || rows.size() > limit) {
-            rows.sort(Row.CUTTING);
+            rows.sort(search.isRanked() ? Row.RANKED_CUTTING : Row.CUTTING);
             Set<ItemName> kept = new HashSet<>();
             List<Row> nearest = new ArrayList<>();
             for (int i = 0; i < rows.size() && nearest.size() < limit; i++) {
@@ -178,7 +180,7 @@ final class NearestRows implements Results {
             }
             rows = nearest;
         }
-        if (rows.size() == limit) {
+        if (rows.size() == limit && !search.isRanked()) {
             shrink();
         }
     }
