@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.meander.bench.Ceiling.Trial;
 import dev.meander.bench.floor.FloorCommand;
 import dev.meander.bench.peers.PeersCommand;
+import dev.meander.bench.peers.RanksCommand;
 import dev.meander.bench.peers.ZonesCommand;
 import dev.meander.bench.placement.PlacementCommand;
 import dev.meander.bench.report.Figures;
@@ -50,6 +51,7 @@ import picocli.CommandLine.Option;
             FloorCommand.class,
             PeersCommand.class,
             ZonesCommand.class,
+            RanksCommand.class,
             PlacementCommand.class
         })
 public final class BenchCommand implements Callable<Integer> {

@@ -88,7 +88,7 @@ public final class GeoJson {
                 }
                 yield vertices(features.getFirst());
             }
-            default -> throw invalid("the route's type must be LineString, not " + Errors.quote(type));
+            default -> throw invalid("the route's type must be LineString, not " + Errors.quote(String.valueOf(type)));
         };
     }
 
