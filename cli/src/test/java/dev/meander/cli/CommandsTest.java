@@ -64,16 +64,16 @@ class CommandsTest {
 
     @Test
     void itemsComeByAFieldOrAlongARoute() throws IOException {
-        in("shops", "put", "a", 0, 30.001, "-f", "rating=3").ok();
-        in("shops", "put", "b", 0, 30.002, "-f", "rating=5").ok();
-        assertThat(in("shops", "near", 0, 30, "1km", "--order", "-rating", "-n", 1)
+        in("rated", "put", "a", 0, 30.001, "-f", "rating=3").ok();
+        in("rated", "put", "b", 0, 30.002, "-f", "rating=5").ok();
+        assertThat(in("rated", "near", 0, 30, "1km", "--order", "-rating", "-n", 1)
                         .ok()
                         .out())
-                .startsWith("shops\tb\t")
+                .startsWith("rated\tb\t")
                 .hasLineCount(1);
         Path route = Files.writeString(
                 dir.resolve("route"), "{\"type\":\"LineString\",\"coordinates\":[[30.003,0],[30,0]]}");
-        assertThat(in("shops", "along", route, "5m").ok().out())
+        assertThat(in("rated", "along", route, "5m").ok().out())
                 .containsSubsequence("\tb\t", "111.2 m along", "\ta\t", "222.4 m along");
     }
 
