@@ -55,6 +55,17 @@ def test_a_shape_is_stored_looked_up_and_required(client: Client, layer: str) ->
     assert client.containing(10.1, 20.1, layer=layer) == []
 
 
+def test_items_are_looked_up_once_their_field_has_an_index(client: Client, layer: str) -> None:
+    client.batch(Write.put(layer, str(i), lat=i, lon=i, fields={"user": f"u{i % 2}", "n": i}) for i in range(9))
+    with pytest.raises(MeanderError, match="needs an index"):
+        list(client.lookup(layer, "user=u1"))
+    client.create_index(layer, "user")
+    assert client.indexes(layer) == {"user": True}
+    assert sorted(item.id for item in client.lookup(layer, ["user=u1", "n>1"], page_size=2)) == ["3", "5", "7"]
+    client.drop_index(layer, "user")
+    assert client.indexes(layer) == {}
+
+
 def test_mistakes_are_errors_and_change_nothing(client: Client, gateway: Gateway, layer: str) -> None:
     client.put(layer, "a", lat=10, lon=20, fields={"battery": 5})
     with pytest.raises(ValueError, match="JSON"):

@@ -135,6 +135,28 @@ export class Client {
     );
   }
 
+  /** The items with a value in an indexed field, such as "user=u17". One that matches throughout comes once. */
+  lookup(layer: string, options: Omit<Match, "layer"> & Reading & { pageSize?: number }): AsyncGenerator<Item> {
+    if (!options.where?.length && !options.filter?.length) throw new RangeError("a lookup needs a condition");
+    return this.items(layer, options);
+  }
+
+  /** Resolves when it is ready. A build that outlasts the timeout goes on, and the same call waits for it again. */
+  async createIndex(layer: string, field: string): Promise<void> {
+    await this.#changeIndex("PUT", layer, field);
+  }
+
+  async dropIndex(layer: string, field: string): Promise<void> {
+    await this.#changeIndex("DELETE", layer, field);
+  }
+
+  /** The indexed fields, and whether each is ready. */
+  async indexes(layer: string, { signal }: CallOptions = {}): Promise<Map<string, boolean>> {
+    type Reply = { indexes: { field: string; ready: boolean }[] };
+    const request = { method: "GET", path: "layers/-/indexes", params: { layer } };
+    return new Map((await this.#read<Reply>(request, { signal })).indexes.map(({ field, ready }) => [field, ready]));
+  }
+
   /** The number of items in each. */
   async layers({ signal }: CallOptions = {}): Promise<Map<string, number>> {
     type Reply = { layers: { layer: string; count: number }[] };
@@ -173,6 +195,10 @@ export class Client {
     { signal, ...params }: Pick<Match, "layer"> & CallOptions & { cursor?: string } = {},
   ): AsyncGenerator<WatchEvent> {
     return this.#events({ method: "POST", path: "fences", params, body: fences }, signal);
+  }
+
+  #changeIndex(method: string, layer: string, field: string): Promise<unknown> {
+    return this.#change({ method, path: "layers/-/indexes/-", params: { layer, field } }, new Doubt(undefined), true);
   }
 
   #newKey(): string | undefined {

@@ -30,6 +30,18 @@ test("bytes and 64-bit numbers stay exact", async () => {
   assert.deepEqual([item?.value, item?.fields, item?.distanceM, typeof item?.ttlS], [value, fields, 0, "number"]);
 });
 
+test("items are looked up once their field has an index", async () => {
+  const layer = randomUUID();
+  for (let n = 0; n < 9; n++) await client.put(layer, `${n}`, { ...here, fields: { user: `u${n % 2}`, n } });
+  await assert.rejects(all(client.lookup(layer, { where: "user=u1" })), { code: "invalid" });
+  await client.createIndex(layer, "user");
+  assert.deepEqual(await client.indexes(layer), new Map([["user", true]]));
+  const found = await all(client.lookup(layer, { where: ["user=u1", "n>1"], pageSize: 2 }));
+  assert.deepEqual(found.map((item) => item.id).sort(), ["3", "5", "7"]);
+  await client.dropIndex(layer, "user");
+  assert.equal((await client.indexes(layer)).size, 0);
+});
+
 test("a failed condition brings the item", async () => {
   const layer = randomUUID();
   const { version } = await client.put(layer, "a", { ...here, fields: { state: "free" }, ifAbsent: true });

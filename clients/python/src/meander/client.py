@@ -22,6 +22,10 @@ FEED_WAIT_S = 10
 HEARTBEAT_S = 6
 
 
+def _index_request(method: str, layer: str, field: str) -> Request:
+    return Request(method, "layers/-/indexes/-", {"layer": layer, "field": field})
+
+
 class Client:
     """Threads may share one. A call is repeated through other gateways until it has an outcome, or times out."""
 
@@ -132,6 +136,33 @@ class Client:
     def items(self, layer: str, *, page_size: int = 1000, values: bool = True) -> Iterator[Item]:
         """All of a layer, a page at a time. An item that exists throughout comes once, however it moves."""
         return self._pages(Request("GET", "layers/-/items", {"layer": layer, "limit": page_size, "values": values}))
+
+    def lookup(
+        self,
+        layer: str,
+        where: str | Sequence[str] = (),
+        *,
+        filter: str | None = None,
+        page_size: int = 1000,
+        values: bool = True,
+    ) -> Iterator[Item]:
+        """The items with a value in an indexed field, such as "user=u17". One that matches throughout comes once."""
+        if not where and not filter:
+            raise ValueError("a lookup needs a condition")
+        params = {"layer": layer, "where": where, "filter": filter, "limit": page_size, "values": values}
+        return self._pages(Request("GET", "layers/-/items", params))
+
+    def create_index(self, layer: str, field: str) -> None:
+        """Returns when it is ready. A build that outlasts the timeout goes on, and a repeat waits for it."""
+        self._change(_index_request("PUT", layer, field), Doubt(None), repeatable=True)
+
+    def drop_index(self, layer: str, field: str) -> None:
+        self._change(_index_request("DELETE", layer, field), Doubt(None), repeatable=True)
+
+    def indexes(self, layer: str) -> dict[str, bool]:
+        """The indexed fields, and whether each is ready."""
+        reply = self._read(Request("GET", "layers/-/indexes", {"layer": layer}))
+        return {row["field"]: row["ready"] for row in reply["indexes"]}
 
     def layers(self) -> dict[str, int]:
         """The number of items in each."""

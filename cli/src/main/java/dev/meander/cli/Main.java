@@ -57,6 +57,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LayerCommands.Layers.class,
             LayerCommands.Drop.class,
             LayerCommands.Policy.class,
+            IndexCommands.class,
+            IndexCommands.Find.class,
             ImportCommand.class,
             ExportCommand.class,
             BackupCommands.Save.class,

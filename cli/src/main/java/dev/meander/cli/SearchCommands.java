@@ -3,6 +3,7 @@ package dev.meander.cli;
 import dev.meander.client.Answer;
 import dev.meander.client.Cursor;
 import dev.meander.client.Explain;
+import dev.meander.client.Lookup;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Bytes;
@@ -42,6 +43,17 @@ final class SearchCommands {
 
         boolean isEmpty() {
             return conditions.isEmpty() && filters.isEmpty();
+        }
+
+        Lookup addTo(Lookup all) {
+            Lookup lookup = all;
+            for (String condition : conditions) {
+                lookup = lookup.where(condition);
+            }
+            for (String expression : filters) {
+                lookup = lookup.filter(expression);
+            }
+            return lookup;
         }
 
         Search addTo(Search area) {

@@ -20,10 +20,13 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.feed.GridCount;
 import dev.meander.client.internal.read.Export;
+import dev.meander.client.internal.read.FieldLookup;
 import dev.meander.client.internal.read.Get;
+import dev.meander.client.internal.read.IndexCall;
 import dev.meander.client.internal.read.LayerCount;
 import dev.meander.client.internal.read.ListCursor;
 import dev.meander.client.internal.read.Listing;
+import dev.meander.client.internal.read.LookupCursor;
 import dev.meander.client.internal.read.MultiGet;
 import dev.meander.client.internal.read.RestoreStart;
 import dev.meander.client.internal.read.SearchSpec;
@@ -444,14 +447,55 @@ public final class AsyncClient implements AutoCloseable {
     private CompletableFuture<ItemPage> list(String layer, int limit, @Nullable String after, boolean withValues) {
         return checked(() -> {
             Checks.layer(layer);
-            if (limit < 1 || limit > RequestLimits.MAX_READS) {
-                throw new MeanderException(
-                        limit < 1 ? ErrorCode.INVALID : ErrorCode.TOO_LARGE,
-                        "a page's limit is from 1 to " + RequestLimits.MAX_READS + ", not " + limit);
-            }
+            Checks.pageLimit(limit);
             ListCursor start = ListCursor.parse(layer, after);
             return call((scope, done) -> new Listing(scope, layer, limit, withValues, start, done).start());
         });
+    }
+
+    /**
+     * A page of the items that have a value in an indexed field. One that matches throughout comes exactly once over all pages. Any page
+     * may be short or empty; only the last has no {@code next}. Fails with {@code INVALID} if no index serves it.
+     */
+    public CompletableFuture<LookupPage> lookUp(Lookup lookup) {
+        return checked(() -> {
+            LookupCursor cursor = LookupCursor.parse(lookup.spec.after());
+            return call((scope, done) -> new FieldLookup(scope, lookup.spec, cursor, done).start());
+        });
+    }
+
+    /**
+     * Builds an index of a layer by a field, unless there is one, and completes when it is ready. Writes go on meanwhile. It has no time
+     * limit while the build gets on, and the servers finish that whatever becomes of this call.
+     */
+    public CompletableFuture<Void> createIndex(String layer, String field) {
+        return changeIndex(layer, field, false).thenAccept(existed -> {});
+    }
+
+    /** Removes the index with its entries, and gives whether there was one. */
+    public CompletableFuture<Boolean> dropIndex(String layer, String field) {
+        return changeIndex(layer, field, true);
+    }
+
+    private CompletableFuture<Boolean> changeIndex(String layer, String field, boolean removes) {
+        return checked(() -> {
+            Checks.layer(layer);
+            Checks.field(field);
+            return call((scope, done) -> new IndexCall(scope, layer, field, removes, done).start());
+        });
+    }
+
+    /** By field. */
+    public CompletableFuture<List<FieldIndex>> indexes(String layer) {
+        return checked(() -> {
+            Checks.layer(layer);
+            return call((scope, done) -> IndexCall.list(scope, layer, done));
+        });
+    }
+
+    /** Those of all layers, by layer and field. */
+    public CompletableFuture<List<FieldIndex>> indexes() {
+        return call((scope, done) -> IndexCall.list(scope, "", done));
     }
 
     /** Every item of these layers (none means all). An item that exists throughout comes exactly once. */

@@ -208,6 +208,30 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.isProtected(layer));
     }
 
+    /** See {@link AsyncClient#lookUp}. */
+    public LookupPage lookUp(Lookup lookup) {
+        return await(() -> async.lookUp(lookup));
+    }
+
+    /** See {@link AsyncClient#createIndex}. */
+    public void createIndex(String layer, String field) {
+        await(() -> async.createIndex(layer, field));
+    }
+
+    /** See {@link AsyncClient#dropIndex}. */
+    public boolean dropIndex(String layer, String field) {
+        return await(() -> async.dropIndex(layer, field));
+    }
+
+    public List<FieldIndex> indexes(String layer) {
+        return await(() -> async.indexes(layer));
+    }
+
+    /** Those of all layers. */
+    public List<FieldIndex> indexes() {
+        return await(() -> async.indexes());
+    }
+
     /** See {@link AsyncClient#beginRestore}. */
     public void beginRestore(long number) {
         await(() -> async.beginRestore(number));

@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import com.google.common.collect.Collections2;
 import dev.meander.geo.Cells;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -25,6 +26,7 @@ public final class GroundIndex extends LayerTable {
     private static final int SAMPLES_PER_PART = 64;
 
     private long count;
+    private long entries;
     private long bytes;
     private long memoryBytes;
     private boolean mayRepeat;
@@ -154,6 +156,14 @@ public final class GroundIndex extends LayerTable {
         return count;
     }
 
+    /** Those that hold the entries of an index. */
+    public List<String> entryLayers() {
+        return allLayers().stream()
+                .filter(layer -> layer.hasEntries)
+                .map(layer -> layer.name)
+                .toList();
+    }
+
     public int layerCount() {
         return allLayers().size();
     }
@@ -224,10 +234,10 @@ public final class GroundIndex extends LayerTable {
         return start.isBefore(end) ? Optional.of(new Span(start, end)) : Optional.empty();
     }
 
-    /** The layers with these distinct names, or all if there are none. */
+    /** The layers with these distinct names, or all that hold items if there are none. */
     Collection<Layer> layers(Collection<String> names) {
         if (names.isEmpty()) {
-            return allLayers();
+            return entries == 0 ? allLayers() : Collections2.filter(allLayers(), layer -> !layer.hasEntries);
         }
         List<Layer> found = new ArrayList<>(names.size());
         for (String name : names) {
@@ -258,6 +268,7 @@ public final class GroundIndex extends LayerTable {
     private void tally(Layer layer, int sign) {
         if (!layer.isEmpty()) {
             count += sign * layer.root.count();
+            entries += layer.hasEntries ? sign * layer.root.count() : 0;
             bytes += sign * layer.root.bytes();
             memoryBytes += sign * layer.memoryBytes();
         }

@@ -6,6 +6,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import dev.meander.geo.Key;
 import dev.meander.protocol.IdHash;
+import dev.meander.protocol.IndexEntries;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one layer in one range. */
@@ -23,12 +24,16 @@ final class Layer {
     /** Tells the same id in two layers apart, in a table of {@link IdHash}es. */
     final long idHashOffset;
 
+    /** It holds the entries of an index, and only a search that names it finds them. */
+    final boolean hasEntries;
+
     Branch root = new Branch(1);
 
     final NameHash hasher;
 
     Layer(String name, NameHash hasher) {
         this.name = NAMES.intern(name);
+        this.hasEntries = IndexEntries.isEntryLayer(name);
         this.nameBytes = utf8().length;
         this.idHashOffset = 2 * IdHash.of(utf8(), 0, nameBytes);
         this.hasher = hasher;

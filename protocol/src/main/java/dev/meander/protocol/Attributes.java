@@ -204,6 +204,10 @@ public final class Attributes {
                 + (tag >= TEXT ? tag - TEXT : tag == SHORT ? 2 : tag == DOUBLE || tag == LONG ? 8 : 0);
     }
 
+    static boolean isRemoval(byte[] bytes, int at) {
+        return tag(bytes, at) == REMOVED;
+    }
+
     public static boolean isNumber(byte[] bytes, int at) {
         int tag = tag(bytes, at);
         return tag == SHORT || tag == DOUBLE || tag == LONG;
@@ -367,7 +371,8 @@ public final class Attributes {
         throw new IllegalArgumentException("field " + name + " must be a number, true, false or a text");
     }
 
-    static void checkName(String name) {
+    /** Throws as {@link #of} does. */
+    public static void checkName(String name) {
         if (name.length() > MAX_NAME_BYTES) {
             throw new TooLargeException(
                     "a field's name is " + name.length() + " characters, over the limit of " + MAX_NAME_BYTES);

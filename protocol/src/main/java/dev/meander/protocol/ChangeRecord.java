@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * and the ground logs them, so nothing on the way is encoded or parsed. They end in the item's row, as the ground stores it.
  *
  * <pre>
- * length (4) | flags (3) | layer's length (1) | name's hash (8) | cell (8) | origin (8) | [number (8)] | layer | row
+ * length (4) | flags (3) | layer's length (1) | name's hash (8) | cell (8) | origin (8) | [number (8)] | [guard] | layer | row
  * </pre>
  *
  * <p>Numbers are little-endian, and the row is laid out as in {@link Rows}. Only a patch and a packed change have the
- * number. A {@link Change} says the same, and its notes explain each part. That is the form in checkpoints, in a recovery,
+ * number. An {@link IndexGuard} comes after its length (2). A {@link Change} says the same, and its notes explain each part. That is the form in checkpoints, in a recovery,
  * and in the logs of cluster versions up to 4.
  */
 public final class ChangeRecord {
@@ -41,11 +41,12 @@ public final class ChangeRecord {
     /** Its items stand in the place of the attributes, and the number is their count. */
     private static final int PACKED = 1 << 11;
 
+    private static final int GUARDED = 1 << 21;
     private static final int SPREAD = 1 << 22;
     /** A {@code ShapeStep} stands in the place of the value. */
     private static final int SHAPE_STEP = 1 << 23;
 
-    private static final int KNOWN_FLAGS = ((PACKED << 1) - 1) | SPREAD | SHAPE_STEP;
+    private static final int KNOWN_FLAGS = ((PACKED << 1) - 1) | GUARDED | SPREAD | SHAPE_STEP;
     private static final int PATCH_FLAGS = PATCH | KEEPS_POSITION | KEEPS_VALUE;
 
     private static final int FLAGS_AT = 4;
@@ -57,6 +58,8 @@ public final class ChangeRecord {
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final byte[] bytes;
     private final int at;
@@ -72,7 +75,7 @@ public final class ChangeRecord {
         this.bytes = bytes;
         this.at = at;
         this.flags = word & ((1 << FLAG_BITS) - 1);
-        this.rowAt = at + layerOffset(flags) + (word >>> FLAG_BITS);
+        this.rowAt = layerAt() + (word >>> FLAG_BITS);
         this.end = at + (int) INT.get(bytes, at);
     }
 
@@ -82,7 +85,7 @@ public final class ChangeRecord {
      * @throws IllegalArgumentException unless it is whole before the limit, and has only flags that this release knows
      */
     static ChangeRecord at(byte[] bytes, int at, int limit) {
-        if (limit - at >= NUMBER_AT) {
+        if (limit - at >= NUMBER_AT + Rows.HEADER_BYTES) {
             ChangeRecord record = new ChangeRecord(bytes, at);
             if (record.end <= limit
                     && record.end >= record.rowAt + Rows.HEADER_BYTES
@@ -98,7 +101,8 @@ public final class ChangeRecord {
     public static ChangeRecord of(
             int flags, ItemName name, double lat, double lon, long version, ByteString value, ByteString attributes) {
         int idBytes = name.bytes().length - name.idOffset();
-        ChangeRecord record = blank(flags, name, Rows.HEADER_BYTES + idBytes + value.size() + attributes.size());
+        ChangeRecord record =
+                blank(flags & ~GUARDED, name, Rows.HEADER_BYTES + idBytes + value.size() + attributes.size());
         Rows.putHeader(record.bytes, record.rowAt, lat, lon, version, idBytes, value.size());
         System.arraycopy(name.bytes(), name.idOffset(), record.bytes, record.rowAt + Rows.HEADER_BYTES, idBytes);
         value.copyTo(record.bytes, record.valueAt());
@@ -132,7 +136,8 @@ public final class ChangeRecord {
                                 ? change.getCheck()
                                 : change.hasShapeStep() ? change.getShapeStep() : change.getValue(),
                         packed ? change.getItems() : change.getAttributes())
-                .with(change.getCell(), change.getOrigin(), packed ? change.getItemCount() : change.getBase());
+                .with(change.getCell(), change.getOrigin(), packed ? change.getItemCount() : change.getBase())
+                .guarded(change.getGuard());
     }
 
     private static ChangeRecord blank(int flags, ItemName name, int rowBytes) {
@@ -225,6 +230,7 @@ public final class ChangeRecord {
                 .setBackground(isBackground())
                 .setExpired(isExpiry())
                 .setSpread(isSpread())
+                .setGuard(slice(guardAt(), guardEnd()))
                 .setShowAttributes(showsAttributes());
         if (hasOrigin()) {
             change.setOrigin(origin());
@@ -295,6 +301,40 @@ public final class ChangeRecord {
         return decided(SPREAD, version(), cell(), origin(), has(PATCH) ? number() : 0);
     }
 
+    public boolean isGuarded() {
+        return has(GUARDED);
+    }
+
+    /** A copy of one that has no {@link IndexGuard}, with this one. If that is empty, the same. */
+    public ChangeRecord guarded(ByteString guard) {
+        if (guard.isEmpty()) {
+            return this;
+        }
+        int head = layerOffset(flags);
+        byte[] own = new byte[size() + Short.BYTES + guard.size()];
+        System.arraycopy(bytes, at, own, 0, head);
+        INT.set(own, 0, own.length);
+        INT.set(own, FLAGS_AT, (int) INT.get(own, FLAGS_AT) | GUARDED);
+        CHAR.set(own, head, (char) guard.size());
+        guard.copyTo(own, head + Short.BYTES);
+        System.arraycopy(bytes, at + head, own, head + Short.BYTES + guard.size(), size() - head);
+        ChangeRecord guarded = new ChangeRecord(own, 0);
+        guarded.name = name;
+        return guarded;
+    }
+
+    int guardAt() {
+        return at + layerOffset(flags) + (has(GUARDED) ? Short.BYTES : 0);
+    }
+
+    int guardEnd() {
+        return layerAt();
+    }
+
+    private int layerAt() {
+        return guardAt() + (has(GUARDED) ? (char) CHAR.get(bytes, guardAt() - Short.BYTES) : 0);
+    }
+
     public boolean isShapeStep() {
         return has(SHAPE_STEP);
     }
@@ -310,7 +350,7 @@ public final class ChangeRecord {
     public ItemName name() {
         ItemName made = name;
         if (made == null) {
-            int layerAt = at + layerOffset(flags);
+            int layerAt = layerAt();
             int layerBytes = rowAt - layerAt;
             byte[] spelled = new byte[1 + layerBytes + Rows.idBytes(bytes, rowAt)];
             spelled[0] = (byte) layerBytes;
@@ -415,7 +455,7 @@ public final class ChangeRecord {
         return rowAt + Rows.HEADER_BYTES + Rows.idBytes(bytes, rowAt);
     }
 
-    private int attributesAt() {
+    int attributesAt() {
         return valueAt() + Rows.valueBytes(bytes, rowAt);
     }
 

@@ -3,7 +3,11 @@ package dev.meander.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -283,6 +287,22 @@ public final class Filter {
 
     private Operator operatorOf(int comparison) {
         return Operator.ALL[bytes[comparison - 1]];
+    }
+
+    /** The fields to which it allows only one value, in the order of its conditions, and that value in one of its readings. */
+    public Map<String, Object> equalities() {
+        Map<String, Object> values = new LinkedHashMap<>();
+        for (Clause clause : clauses()) {
+            Set<List<Object>> comparisons = new HashSet<>();
+            of(clause.wire())
+                    .forEach((operator, entry, at) -> comparisons.add(List.of(
+                            operator, Attributes.name(entry, at), IndexEntries.normal(Attributes.value(entry, at)))));
+            List<Object> first = comparisons.iterator().next();
+            if (comparisons.size() == 1 && first.get(0) == Operator.EQUAL) {
+                values.putIfAbsent((String) first.get(1), first.get(2));
+            }
+        }
+        return values;
     }
 
     List<Clause> clauses() {

@@ -46,6 +46,12 @@ class ChangeRecordTest {
                     .build(),
             arrival().setCheck(ByteString.EMPTY).build(),
             arrival().setSpread(true).build(),
+            arrival().setGuard(text("user")).setAttributes(text("fields")).build(),
+            arrival()
+                    .setGuard(text("user"))
+                    .setBase(6)
+                    .setPatch(Patch.getDefaultInstance())
+                    .build(),
             arrival().setShapeStep(text("put")).build(),
             arrival()
                     .setItems(ByteString.copyFrom(new byte[3 << 20]))

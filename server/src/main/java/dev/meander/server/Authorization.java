@@ -80,6 +80,7 @@ final class Authorization {
             case QUERY, FETCH, SCAN, LOCATE, HISTORY, MAP, PING, CANCEL -> Access.READ;
             case WRITE, INSERT, END_IMPORT, DROP, BEGIN_RESTORE -> Access.WRITE;
             case POLICY -> request.getPolicy().hasChange() ? Access.WRITE : Access.READ;
+            case INDEX -> request.getIndex().hasChange() ? Access.WRITE : Access.READ;
             case RECOVERY -> Access.ADMIN;
             case CONTROL -> levelFor(request.getControl());
             default -> Access.PEER;
@@ -122,6 +123,9 @@ final class Authorization {
             case POLICY ->
                 caller.whyNotPolicy(
                         request.getPolicy().getLayer(), request.getPolicy().hasChange());
+            case INDEX ->
+                caller.whyNotPolicy(
+                        request.getIndex().getLayer(), request.getIndex().hasChange());
             case CONTROL, END_IMPORT -> isForAnyLayer(caller, request) ? null : lacksLevel(caller, request);
             default -> lacksLevel(caller, request);
         };

@@ -4,6 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.LogText;
 import dev.meander.wire.Drop;
+import dev.meander.wire.IndexRequest;
 import dev.meander.wire.PolicyRequest;
 import java.util.Queue;
 import org.slf4j.Logger;
@@ -24,6 +25,16 @@ final class DropLog {
             recent.add(asked);
             LOG.info("Drop of the layer {} asked for by {} at {}", asked.layer, caller, link.remoteAddress());
         }
+    }
+
+    void admitted(IndexRequest index, String caller, Link link) {
+        LOG.info(
+                "Index of the layer {} by {} {} by {} at {}",
+                LogText.quote(index.getLayer()),
+                LogText.quote(index.getChange().getField()),
+                index.getChange().getRemoves() ? "removed" : "asked for",
+                caller,
+                link.remoteAddress());
     }
 
     void admitted(PolicyRequest policy, String caller, Link link) {

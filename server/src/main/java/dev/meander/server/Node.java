@@ -163,7 +163,7 @@ public final class Node {
         this.writes = new WriteService(shared, replicas, steps, homeReads);
         this.inserts = new InsertService(shared, replicas, writes);
         this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.clusterTime());
-        this.drops = new DropService(shared, replicas, writes::logDone, writes::hasOvertakenChange);
+        this.drops = new DropService(shared, replicas, writes::logDone, writes::hasOvertakenChange, writes::advance);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network, () -> gate.isShedding(loop.nanos()));
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
@@ -367,7 +367,7 @@ public final class Node {
             case UPTIME ->
                 reply.accept(Message.newBuilder()
                         .setUptimeReply(services.clusterTime().read()));
-            case DROP, DROP_STEP, POLICY -> drops.handle(message, reply);
+            case DROP, DROP_STEP, POLICY, INDEX -> drops.handle(message, reply);
             case BEGIN_RESTORE -> new RestoreService(services, replicas).handle(message.getBeginRestore(), reply);
             case PEER -> {
                 services.clock().observe(message.getClock());

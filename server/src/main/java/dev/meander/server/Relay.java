@@ -130,6 +130,7 @@ final class Relay {
             case INSERT -> own.setInsert(request.getInsert());
             case LOCATE -> own.setLocate(request.getLocate());
             case DROP -> own.setDrop(request.getDrop());
+            case INDEX -> own.setIndex(request.getIndex());
             case POLICY -> own.setPolicy(request.getPolicy());
             case BEGIN_RESTORE -> own.setBeginRestore(request.getBeginRestore());
             case STEP -> own.setStep(request.getStep()).setCausalNanos(request.getCausalNanos());

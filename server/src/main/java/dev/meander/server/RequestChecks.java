@@ -68,6 +68,8 @@ final class RequestChecks {
             drops.admitted(request.getDrop(), principal.name(), link);
         } else if (request.getPolicy().hasChange()) {
             drops.admitted(request.getPolicy(), principal.name(), link);
+        } else if (request.getIndex().hasChange()) {
+            drops.admitted(request.getIndex(), principal.name(), link);
         }
         return refusal == null ? caller : null;
     }

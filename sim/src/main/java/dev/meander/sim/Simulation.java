@@ -64,6 +64,9 @@ public final class Simulation {
     /** Seeds from here on also have searches with an order or a route. */
     static final long FIRST_RANKING = 4 * FIRST_FILTERING;
 
+    /** Seeds from here on have indexes by field, with that exception, and one in four has shapes too. */
+    static final long FIRST_INDEXING = 5 * FIRST_FILTERING;
+
     /** The failure is null when every check passed. */
     public record Result(
             long seed,
@@ -97,8 +100,9 @@ public final class Simulation {
                             seed % ONE_KEYED_IN == 2,
                             seed % ONE_ARCHIVED_IN == 5,
                             seed >= FIRST_FILTERING && seed < FIRST_SHAPING,
-                            seed >= FIRST_SHAPING,
-                            seed >= FIRST_RANKING);
+                            seed >= FIRST_SHAPING && (seed < FIRST_INDEXING || seed % 4 == 3),
+                            seed >= FIRST_RANKING,
+                            seed >= FIRST_INDEXING);
             if (seed % ONE_CHURN_IN == 11) {
                 world.count("run.history-churn");
                 new HistoryChurn(seed).run();
@@ -120,7 +124,8 @@ public final class Simulation {
             boolean archived,
             boolean filtering,
             boolean shaping,
-            boolean ranking) {
+            boolean ranking,
+            boolean indexing) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -163,6 +168,9 @@ public final class Simulation {
         }
         if (ranking && rollout == null) {
             workload.startRanking();
+        }
+        if (indexing && rollout == null) {
+            workload.startIndexes();
         }
         workload.start();
         if (keyed) {

@@ -102,6 +102,14 @@ class SimulationTest {
     }
 
     @Test
+    void everyPromiseHoldsForLookupsByField() {
+        Seeds.Summary summary = Seeds.run(Simulation.FIRST_INDEXING, SEEDS / 40, failure -> {});
+
+        assertThat(summary.failures).map(Seeds::headline).isEmpty();
+        assertThat(summary.totals.get("read.by_field")).isPositive();
+    }
+
+    @Test
     void aSeedGivesTheSameRunWithOrWithoutATrace() {
         List<Long> fingerprints = LongStream.rangeClosed(1, 8)
                 .parallel()

@@ -6,10 +6,13 @@ import dev.meander.client.AsyncClient;
 import dev.meander.client.ChangePage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
+import dev.meander.client.FieldIndex;
 import dev.meander.client.GridCell;
 import dev.meander.client.Item;
 import dev.meander.client.ItemKey;
 import dev.meander.client.ItemPage;
+import dev.meander.client.Lookup;
+import dev.meander.client.LookupPage;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Pages;
@@ -137,6 +140,33 @@ public final class GuardedClient {
         });
     }
 
+    public CompletableFuture<List<FieldIndex>> indexes(String layer) {
+        return unless(caller().whyNotPolicy(layer, false), () -> client.indexes(layer));
+    }
+
+    public CompletableFuture<Void> createIndex(String layer, String field) {
+        return changeIndex(layer, field, "asked for", () -> client.createIndex(layer, field));
+    }
+
+    public CompletableFuture<Boolean> dropIndex(String layer, String field) {
+        return changeIndex(layer, field, "removed", () -> client.dropIndex(layer, field));
+    }
+
+    private <T> CompletableFuture<T> changeIndex(
+            String layer, String field, String how, Supplier<CompletableFuture<T>> change) {
+        Principal caller = caller();
+        return unless(caller.whyNotPolicy(layer, true), () -> {
+            LOG.info(
+                    "Index of the layer {} by {} {} by {} at {}",
+                    LogText.quote(layer),
+                    LogText.quote(field),
+                    how,
+                    caller.name(),
+                    RemoteAddress.of(channel));
+            return change.get();
+        });
+    }
+
     /** For a command of several calls, so that it is not refused halfway. */
     public void require(Right right, Collection<String> layers) {
         refuseFor(caller().whyNot(right, layers));
@@ -212,6 +242,10 @@ public final class GuardedClient {
         return read(
                 List.of(layer),
                 () -> withValues ? client.list(layer, limit, after) : client.listWithoutValues(layer, limit, after));
+    }
+
+    public CompletableFuture<LookupPage> lookUp(Lookup lookup) {
+        return read(List.of(lookup.layer()), () -> client.lookUp(lookup));
     }
 
     public CompletableFuture<ChangePage> changes(Feed feed) {

@@ -3,19 +3,29 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.base.Strings;
+import dev.meander.client.Explain;
 import dev.meander.client.Item;
-import dev.meander.client.ItemPage;
+import dev.meander.client.Lookup;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.gateway.json.PolicyJson;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Listing layers and their items, and dropping one. */
+/** Listing layers, listing or looking up their items, and dropping one. */
 final class LayerCalls {
     private static final String DEFAULT_LIMIT = "100";
+
+    private record Page(
+            List<Item> items,
+            Optional<String> next,
+            @Nullable Explain explain) {}
 
     private LayerCalls() {}
 
@@ -30,29 +40,46 @@ final class LayerCalls {
         int limit = SearchCalls.limit(Objects.requireNonNullElse(target.optional("limit"), DEFAULT_LIMIT));
         String after = Strings.emptyToNull(target.optional("after"));
         ItemsJson.Style style = ItemCalls.style(target);
-        target.refuseOthers();
         GuardedClient client = exchange.client();
-        CompletableFuture<ItemPage> read = exchange.worker()
-                .reads()
-                .run(client.grant(), () -> client.list(layer, limit, after, style.values()), LayerCalls::memoryOf);
+        Supplier<CompletableFuture<Page>> ask = target.has("where") || target.has("filter")
+                ? lookUp(target, client, Lookup.in(layer).limit(limit).after(after), style)
+                : () -> client.list(layer, limit, after, style.values())
+                        .thenApply(page -> new Page(page.items(), page.next(), null));
+        target.refuseOthers();
+        CompletableFuture<Page> read = exchange.worker().reads().run(client.grant(), ask, LayerCalls::memoryOf);
         read.thenAccept(page -> send(exchange, page, style)).exceptionally(thrown -> {
             exchange.fail(thrown);
             return null;
         });
     }
 
-    private static void send(Exchange exchange, ItemPage page, ItemsJson.Style style) {
+    private static Supplier<CompletableFuture<Page>> lookUp(
+            Target target, GuardedClient client, Lookup all, ItemsJson.Style style) {
+        Lookup lookup = style.values() ? all : all.withoutValues();
+        for (String condition : target.all("where")) {
+            lookup = lookup.where(condition);
+        }
+        for (String expression : target.all("filter")) {
+            lookup = lookup.filter(expression);
+        }
+        Lookup asked = lookup;
+        boolean explain = target.flag("explain", false) && client.seesRanges();
+        return () -> client.lookUp(asked)
+                .thenApply(page -> new Page(page.items(), page.next(), explain ? page.explain() : null));
+    }
+
+    private static void send(Exchange exchange, Page page, ItemsJson.Style style) {
         long memory = memoryOf(page);
         exchange.reserve(memory);
         Bytes text = exchange.worker().scratch();
         ItemsJson json = new ItemsJson(style, text);
         json.begin();
-        Runnable end = () -> json.end(page.next().orElse(null), null);
+        Runnable end = () -> json.end(page.next().orElse(null), page.explain());
         new LongReply<>(exchange, SearchCalls.contentType(style), memory, page.items(), json::addListed, end)
                 .send(text);
     }
 
-    private static long memoryOf(ItemPage page) {
+    private static long memoryOf(Page page) {
         return page.items().stream().mapToLong(Item::memory).sum();
     }
 

@@ -59,7 +59,7 @@ final class Target {
                 && (segments.get(1).equals("layers") || segments.get(1).equals("tiles"))) {
             takeFromQuery(2, "layer");
             if (segments.size() == 5) {
-                takeFromQuery(4, "id");
+                takeFromQuery(4, segments.get(3).equals("indexes") ? "field" : "id");
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.meander.gateway.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.Explain;
+import dev.meander.client.FieldIndex;
 import dev.meander.client.GridCell;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
@@ -89,6 +90,24 @@ public final class Json {
 
     public static byte[] readers(ClusterStatus status) {
         return object(json -> objects(json, "readers", status.getReadersList(), reader -> reader(json, reader)));
+    }
+
+    public static byte[] indexes(List<FieldIndex> indexes) {
+        return object(json -> objects(json, "indexes", indexes, index -> index(json, index)));
+    }
+
+    public static byte[] index(FieldIndex index) {
+        return object(json -> index(json, index));
+    }
+
+    private static void index(JsonGenerator json, FieldIndex index) {
+        json.writeStringProperty("layer", index.layer())
+                .writeStringProperty("field", index.field())
+                .writeBooleanProperty("ready", index.ready());
+    }
+
+    public static byte[] deleted(boolean existed) {
+        return object(json -> json.writeBooleanProperty("deleted", existed));
     }
 
     public static byte[] policy(boolean protects) {

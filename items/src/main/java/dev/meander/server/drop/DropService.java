@@ -4,10 +4,12 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.EvictingQueue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.home.index.HomeIndexes.Progress;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
@@ -20,10 +22,12 @@ import dev.meander.wire.DropStepReply;
 import dev.meander.wire.DropStepRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.WireIndex;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -45,6 +49,7 @@ public final class DropService {
     private final DropSteps steps;
     private final OwnerCalls calls;
     private final Version2Drops version2;
+    private final IndexKeeper indexes;
 
     /** By layer. */
     private final Map<String, DropRun> runs = new LinkedHashMap<>();
@@ -61,18 +66,25 @@ public final class DropService {
     /**
      * @param logDone has the home of that id log its finished changes now
      * @param hasOvertakenChange whether drops keep overtaking a change in the home of that key
+     * @param advance has a home do its part for an index
      */
-    public DropService(Services services, Replicas replicas, LongConsumer logDone, Predicate<Key> hasOvertakenChange) {
+    public DropService(
+            Services services,
+            Replicas replicas,
+            LongConsumer logDone,
+            Predicate<Key> hasOvertakenChange,
+            BiFunction<Replica, WireIndex, Progress> advance) {
         this.hasOvertakenChange = hasOvertakenChange;
         this.services = services;
         this.replicas = replicas;
-        this.steps = new DropSteps(services, replicas, logDone);
+        this.steps = new DropSteps(services, replicas, logDone, advance);
         this.calls = new OwnerCalls(services, this::handle);
         this.version2 = new Version2Drops(calls);
+        this.indexes = new IndexKeeper(replicas, calls);
         this.remindedNanos = services.loop().nanos();
     }
 
-    /** For a drop, a step of one, or a policy. */
+    /** For a drop, a step of one, a policy or an index. */
     public void handle(Message request, Consumer<Message.Builder> reply) {
         if (request.hasDropStep()) {
             if (mustYield(request.getDropStep())) {
@@ -82,11 +94,25 @@ public final class DropService {
             }
             return;
         }
+        if (request.hasIndex() && !request.getIndex().hasChange()) {
+            indexes.handle(request.getIndex(), reply);
+            return;
+        }
         String layer = request.hasPolicy()
                 ? request.getPolicy().getLayer()
-                : request.getDrop().getLayer();
+                : request.hasIndex()
+                        ? request.getIndex().getLayer()
+                        : request.getDrop().getLayer();
         if (layer.isEmpty() || Utf8.encodedLength(layer) > ItemName.MAX_LAYER_BYTES) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8"));
+            return;
+        }
+        if (IndexEntries.isEntryLayer(layer)) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, IndexEntries.RESERVED));
+            return;
+        }
+        if (request.hasIndex()) {
+            indexes.handle(request.getIndex(), reply);
             return;
         }
         Key key = LayerNames.homeKey(layer);
@@ -116,6 +142,7 @@ public final class DropService {
     }
 
     public void tick(long nowNanos) {
+        indexes.tick();
         boolean remind = nowNanos - remindedNanos >= REMIND_NANOS;
         if (remind) {
             remindedNanos = nowNanos;

@@ -6,6 +6,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.home.index.HomeIndexes.Progress;
+import dev.meander.server.home.state.FieldIndexes;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
@@ -16,13 +18,17 @@ import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.DropStepRequest;
 import dev.meander.wire.Failure;
+import dev.meander.wire.IndexUpdate;
 import dev.meander.wire.Message;
+import dev.meander.wire.WireIndex;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Logs the steps of drops in the ranges that this server leads, and replies once they are complete. */
-record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
+record DropSteps(
+        Services services, Replicas replicas, LongConsumer logDone, BiFunction<Replica, WireIndex, Progress> advance) {
     void handle(DropStepRequest request, Consumer<Message.Builder> reply) {
         Key key = Wire.key(request.getKey());
         DropStep.Kind kind = request.getStep().getKind();
@@ -84,6 +90,18 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
             leader.confirm(() -> answer.accept(report(replica, step)), lost);
             return;
         }
+        if (step.getKind() == DropStep.Kind.INDEXES) {
+            Runnable report = () -> services.loop().execute(() -> reportIndex(replica, step, answer, reply));
+            IndexUpdate.Builder update = IndexUpdate.newBuilder().setTable(step.getIndexes());
+            leader.addHearsay(request.getDisksList());
+            if (((HomeState) replica.state()).indexes().table().getRevision()
+                    >= step.getIndexes().getRevision()) {
+                report.run();
+            } else if (!leader.propose(Command.newBuilder().setIndexes(update).build(), _ -> report.run(), lost)) {
+                lost.run();
+            }
+            return;
+        }
         // A step that waits for the ground is asked about again and again, which needs no entry.
         DropStepReply known = report(replica, step);
         boolean repeat = switch (step.getKind()) {
@@ -102,6 +120,21 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
         leader.addHearsay(request.getDisksList());
         if (!leader.propose(command, result -> answer.accept((DropStepReply) requireNonNull(result)), lost)) {
             lost.run();
+        }
+    }
+
+    private void reportIndex(
+            Replica home, DropStep step, Consumer<DropStepReply> answer, Consumer<Message.Builder> reply) {
+        Progress progress =
+                advance.apply(home, requireNonNull(FieldIndexes.numbered(step.getIndexes(), step.getRun())));
+        if (progress == Progress.STUCK) {
+            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "range " + home.id() + " is waiting for the ground"));
+        } else {
+            answer.accept(DropStepReply.newBuilder()
+                    .setSpan(Wire.of(home.span()))
+                    .setPending(progress == Progress.BUSY)
+                    .setBuilding(progress == Progress.BUSY)
+                    .build());
         }
     }
 

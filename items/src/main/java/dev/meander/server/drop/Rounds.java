@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
-/** Gets the steps of one drop to many ranges, and repeats each until it is taken. */
+/** Gets the steps of one drop, or of an index's phase, to many ranges, and repeats each until it is taken. */
 final class Rounds {
     private static final long MAX_REST_NANOS = 100_000_000;
     private static final long FIRST_PAUSE_NANOS = 1_000_000;
@@ -51,6 +51,11 @@ final class Rounds {
     /** The longest time so far in which no range has taken a step. */
     long longestSilenceNanos() {
         return Math.max(longestSilenceNanos, services.loop().nanos() - heardNanos);
+    }
+
+    /** Since a range last took a step, or said that it is at work on an index. */
+    long silenceNanos() {
+        return services.loop().nanos() - heardNanos;
     }
 
     /**
@@ -158,7 +163,9 @@ final class Rounds {
                 }
                 return;
             }
-            if (result.getPending()) {
+            if (result.getBuilding()) {
+                heardNanos = services.loop().nanos();
+            } else if (result.getPending()) {
                 obstacle = "the ground has yet to take an earlier write of the layer";
             } else if (obstacle.isEmpty() || reply.getFailure().getCode() == Failure.Code.UNAVAILABLE) {
                 // A call that was lost names only an address.

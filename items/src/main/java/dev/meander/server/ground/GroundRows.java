@@ -6,6 +6,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.IndexEntries;
+import dev.meander.protocol.IndexGuard;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.Change;
@@ -29,11 +31,14 @@ public final class GroundRows {
         return bytes[nameAt] != 0;
     }
 
-    /** For a row that is neither an item nor kept. Each note comes with the key of the row that it keeps, if any. */
+    /** For a row that is neither an item nor kept. Each note of an item comes with the key of the row that it keeps, if any. */
     public static void forEachNote(Key key, byte[] row, BiConsumer<Note, @Nullable Key> action) {
         NotePage page = new NotePage(key, row);
         for (int end = page.end(); end > 0; end = page.previous(end)) {
-            action.accept(page.toWire(end), page.keepsRow(end) ? page.origin(end) : null);
+            Note note = page.toWire(end);
+            if (!IndexEntries.isEntry(note.getName())) {
+                action.accept(note, page.keepsRow(end) ? page.origin(end) : null);
+            }
         }
     }
 
@@ -83,6 +88,19 @@ public final class GroundRows {
         return Attributes.countFields(check.attributesOver(row)) > Attributes.MAX_FIELDS
                 ? StepReply.Result.TOO_MANY_FIELDS
                 : StepReply.Result.DONE;
+    }
+
+    /** The answer to a guarded step that would replace this row, or null if it may be taken. */
+    static @Nullable Change against(ChangeRecord step, byte @Nullable [] row) {
+        boolean passes = row == null
+                ? IndexGuard.holds(step, Attributes.NONE, 0, 0)
+                : Rows.version(row, 0) >= step.version()
+                        || IndexGuard.holds(step, row, Rows.attributesAt(row), row.length);
+        return passes
+                ? null
+                : (row == null ? Change.newBuilder() : onlyAttributes(row).toBuilder())
+                        .setGuard(step.toWire().getGuard())
+                        .build();
     }
 
     static Change onlyAttributes(byte[] row) {

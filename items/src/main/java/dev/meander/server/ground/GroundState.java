@@ -11,6 +11,7 @@ import dev.meander.index.Ground;
 import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ChangeRecords;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Rows;
@@ -462,6 +463,10 @@ public final class GroundState implements RangeState {
         history.begin(command.getHistory(), span);
         if (command.hasDrop()) {
             DropStep step = command.getDrop();
+            LayerErasure.eraseEntries(step, span, index(), history, changes);
+            if (IndexEntries.isEntryLayer(step.getDrop().getLayer())) {
+                return DropStepReply.newBuilder().setSpan(Wire.of(span)).build();
+            }
             boolean repeated = erased.mayHave(step);
             erased.add(step);
             LayerErasure erasure = new LayerErasure(step);
@@ -497,8 +502,11 @@ public final class GroundState implements RangeState {
         }
         for (ChangeRecord step : steps) {
             Result ofShape = shapes.concerns(step) ? shapeStep(step, changes, reply) : null;
+            Change differing = step.isGuarded() ? againstGuard(step) : null;
             if (ofShape != null) {
                 reply.addResults(ofShape);
+            } else if (differing != null) {
+                reply.addResults(forward(differing, reply));
             } else if (blind) {
                 reply.addResults(importStep(step.name(), step, changes));
             } else if (step.isPatch() || step.isCheck()) {
@@ -528,6 +536,14 @@ public final class GroundState implements RangeState {
                                         .setAttributes(answer.toByteString())
                                         .build(),
                                 reply);
+    }
+
+    /** Null unless the row that the step replaces is here, and has other indexed fields. */
+    private @Nullable Change againstGuard(ChangeRecord step) {
+        long cell = step.hasOrigin() ? step.origin() : step.cell();
+        return span.contains(new Key(cell, step.hash()))
+                ? GroundRows.against(step, pages.indexAt(cell, step.name()).get(cell, step.name()))
+                : null;
     }
 
     /** Takes the step of a new item. Its key may be absent only if the {@link NewItemFilter} allows it. */
@@ -613,7 +629,7 @@ public final class GroundState implements RangeState {
         if (held >= step.version()) {
             return held == step.version() ? Result.ARRIVED : Result.SUPERSEDED;
         }
-        if (step.version() <= floor) {
+        if (step.version() <= floor && !IndexEntries.isEntry(name.bytes())) {
             return Result.BELOW_FLOOR;
         }
         history.arrived(name, step);
@@ -635,11 +651,14 @@ public final class GroundState implements RangeState {
                 step.end() - step.rowAt());
     }
 
-    /** An empty key needs no note: this step has been taken before. */
+    /** An empty key needs no note, as this step has been taken before. But a build may yet put an entry there. */
     private void depart(ItemName name, ChangeRecord step, Changes changes) {
         long cell = step.origin();
         byte[] row = pages.remove(cell, name, changes.number());
         if (row == null) {
+            if (IndexEntries.isEntry(name.bytes())) {
+                notes.add(++lastNote, name, step, step.lat(), step.lon(), false);
+            }
             return;
         }
         if (Rows.version(row, 0) >= step.version()) {

@@ -3,6 +3,7 @@ package dev.meander.server.ground;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.index.GroundIndex;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Rows;
@@ -34,12 +35,26 @@ final class LayerErasure {
     private final long keptUpTo;
 
     LayerErasure(DropStep step) {
-        layer = step.getDrop().getLayer();
+        this(step, step.getDrop().getLayer());
+    }
+
+    private LayerErasure(DropStep step, String layer) {
+        this.layer = layer;
         if (step.getRun() != 0) {
             cuts.put(Key.FIRST_HOME.cell(), step.getVersion());
         }
         step.getCutsList().forEach(cut -> cuts.put(cut.getFrom(), cut.getVersion()));
         keptUpTo = step.getRun() != 0 ? step.getVersion() : Long.MAX_VALUE;
+    }
+
+    /** Those of all indexes of the step's layer, or of the one index whose own layer that is. */
+    static void eraseEntries(DropStep step, Span span, GroundIndex index, RangeHistory history, Changes changes) {
+        String dropped = step.getDrop().getLayer();
+        for (String entries : index.entryLayers()) {
+            if (entries.equals(dropped) || entries.startsWith(IndexEntries.prefixOf(dropped))) {
+                new LayerErasure(step, entries).apply(span, index, history, changes);
+            }
+        }
     }
 
     /** No item that it removes is newer. */

@@ -10,6 +10,7 @@ import dev.meander.index.Searcher;
 import dev.meander.protocol.Areas;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Order;
 import dev.meander.protocol.RequestLimits;
@@ -28,6 +29,16 @@ final class QueryRules {
             var _ = area.covering();
         }
         return area;
+    }
+
+    /** The caller has had the right to the layer that it names. */
+    static QueryRequest forEntries(QueryRequest request) {
+        if (request.getLayersCount() != 1 || request.getSpansCount() != 1) {
+            throw new IllegalArgumentException("a read of an index names one layer and one span");
+        }
+        return request.toBuilder()
+                .setLayers(0, IndexEntries.layerOf(request.getLayers(0), request.getIndex()))
+                .build();
     }
 
     /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */

@@ -141,7 +141,8 @@ public final class QueryService {
         }
     }
 
-    private void query(QueryRequest request, boolean newLease, Caller reply) {
+    private void query(QueryRequest asked, boolean newLease, Caller reply) {
+        QueryRequest request = asked.getIndex() == 0 ? asked : QueryRules.forEntries(asked);
         if (Areas.isQuickToRead(request)) {
             submit(request, QueryRules.preparedArea(request), newLease, reply);
         } else {
@@ -156,7 +157,10 @@ public final class QueryService {
     private void submit(QueryRequest request, Area area, boolean newLease, Caller reply) {
         GrantMeter meter = reply.ticket().meter();
         int mostRanges = meter == null ? 0 : meter.limits().getMaxRanges();
-        if (mostRanges != 0 && !Order.isNearest(request) && meetsMoreRanges(area, mostRanges)) {
+        if (mostRanges != 0
+                && !Order.isNearest(request)
+                && request.getIndex() == 0
+                && meetsMoreRanges(area, mostRanges)) {
             reply.accept(Wire.failed(
                     Failure.Code.TOO_LARGE,
                     "the credentials \"" + reply.ticket().grant() + "\" may search at most " + mostRanges

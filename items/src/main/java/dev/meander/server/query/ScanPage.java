@@ -5,6 +5,7 @@ import dev.meander.geo.Cells;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RowPage;
 import dev.meander.protocol.Rows;
@@ -73,7 +74,7 @@ final class ScanPage implements Disk.RowReader {
         if (!GroundRows.isItem(name) || (key.equals(span.start()) && Arrays.compareUnsigned(name, after) <= 0)) {
             return;
         }
-        if (!layers.isEmpty() && !layers.contains(new ItemName(name).layer())) {
+        if (IndexEntries.isEntry(name) || (!layers.isEmpty() && !layers.contains(new ItemName(name).layer()))) {
             pass(key, name.length + value.length);
             return;
         }

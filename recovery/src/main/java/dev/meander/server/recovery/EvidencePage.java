@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.RangeKind;
@@ -86,7 +87,7 @@ final class EvidencePage implements Disk.RowReader {
             } else if (isWanted(key, name, row)) {
                 addHome(name, row);
             }
-        } else if (KeptRows.isKept(name) || Piece.isPiece(name)) {
+        } else if (KeptRows.isKept(name) || Piece.isPiece(name) || IndexEntries.isEntry(name)) {
             return;
         } else if (!GroundRows.isItem(name)) {
             GroundRows.forEachNote(key, value, (note, kept) -> addNote(key, note, kept));

@@ -27,6 +27,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.HistoryMark;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
+import dev.meander.wire.IndexUpdate;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeDescriptor;
@@ -94,6 +95,7 @@ final class LeaderRequests {
             case STEPS -> call.step();
             case MEND -> call.mend();
             case PENDING -> call.listPending();
+            case INDEXES -> call.takeIndexes();
             case ENROLL -> call.enroll();
             default -> reply.accept(Wire.failed(Failure.Code.INVALID, "not a step of a recovery"));
         }
@@ -204,10 +206,10 @@ final class LeaderRequests {
             StepRequest.Builder steps = StepRequest.newBuilder();
             request.getSteps().getStepsList().stream()
                     .filter(step -> step.hasShapeStep() || span.contains(StepService.keyOf(step)))
-                    // A recovery makes all pieces of shapes anew at its end.
+                    // A recovery makes all pieces of shapes anew at its end, and has all indexes built anew.
                     .map(step -> services.version().current() < Protocol.SINCE_0_7
                             ? step
-                            : step.toBuilder().setSpread(true).build())
+                            : step.toBuilder().setSpread(true).clearGuard().build())
                     .forEach(steps::addSteps);
             propose(
                     Command.newBuilder()
@@ -262,6 +264,16 @@ final class LeaderRequests {
                     .mapToLong(Change::getVersion)
                     .max()
                     .orElse(0);
+        }
+
+        void takeIndexes() {
+            if (replica.kind() == RangeKind.HOME) {
+                propose(
+                        Command.newBuilder().setIndexes(IndexUpdate.newBuilder().setTable(request.getIndexes())),
+                        _ -> {});
+            } else {
+                reply.accept(Message.newBuilder().setFailure(wrongKind()));
+            }
         }
 
         void listPending() {

@@ -11,6 +11,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
@@ -324,7 +325,7 @@ final class Rebuild {
             bytes += ROW_BYTES + name.length + value.length;
             if (isKept(key, name)) {
                 kept.putRow(key, name, value);
-            } else if (!isHeld(key, name) && !(partial && badBlocks.contains(key))) {
+            } else if (!isHeld(key, name) && !IndexEntries.isEntry(name) && !(partial && badBlocks.contains(key))) {
                 rows.putRow(key, name, value);
             }
         }

@@ -91,7 +91,8 @@ final class StepReplay {
 
     /** It starts from where the patches would have taken the item, which may have stayed behind. */
     private void addWhole(Change step, List<Change> steps) {
-        steps.add(step);
+        // The row that its guard would be tested against may be an older one.
+        steps.add(step.toBuilder().clearGuard().build());
         ItemName name = ItemName.of(step.getName());
         Doubt doubt = doubts.get(name);
         if (doubt != null && step.getVersion() >= doubt.version) {

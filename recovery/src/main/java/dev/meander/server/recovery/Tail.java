@@ -2,6 +2,7 @@ package dev.meander.server.recovery;
 
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.ChangeRecords;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.WriteRecords;
 import dev.meander.server.range.state.Commands;
@@ -65,7 +66,10 @@ final class Tail {
                 absorbed.add(right);
                 commands.add(command);
             } else if (command.hasSteps()) {
-                List<Change> steps = PackedItems.unpack(ChangeRecords.toWire(command.getSteps()));
+                // A recovery has all indexes built anew.
+                List<Change> steps = PackedItems.unpack(ChangeRecords.toWire(command.getSteps())).stream()
+                        .filter(step -> !IndexEntries.isEntry(step.getName()))
+                        .toList();
                 commands.add(command.toBuilder()
                         .setSteps(command.getSteps().toBuilder()
                                 .clearRecords()

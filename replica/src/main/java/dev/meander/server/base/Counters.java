@@ -35,6 +35,7 @@ public final class Counters {
         CHANGES_RESUMED,
         MOVES_ACROSS_RANGES,
         FLOOR_REFUSALS,
+        INDEX_ENTRIES_WRITTEN,
         DETOURS,
         CALLS_RELAYED,
         LEASES_WAITED_OUT,

@@ -21,6 +21,8 @@ public record Read(Question question, String client, long begin, long end, List<
         COUNT,
         GET,
         EXPORT,
+        /** All pages of a lookup by field. */
+        BY_FIELD,
         /** The shapes that contain the centre. */
         CONTAINING,
         /** The same, with their geometry. */
@@ -31,7 +33,7 @@ public record Read(Question question, String client, long begin, long end, List<
         }
 
         boolean givesGeometry() {
-            return this == GET || this == EXPORT || this == OUTLINES;
+            return this == GET || this == EXPORT || this == BY_FIELD || this == OUTLINES;
         }
     }
 
@@ -125,6 +127,10 @@ public record Read(Question question, String client, long begin, long end, List<
 
         public static Question export(List<String> layers) {
             return new Question(Kind.EXPORT, Area.EVERYWHERE, layers, null, 0, false, true);
+        }
+
+        public static Question byField(String layer, List<Clause> where) {
+            return export(List.of(layer)).as(Kind.BY_FIELD).with(new Terms(where, null, null));
         }
 
         public Question as(Kind other) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Rows;
@@ -17,6 +18,7 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RemnantRecords;
 import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.WireIndex;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +43,7 @@ final class DiskCheck {
         this.cluster = cluster;
     }
 
-    /** Whether every replica of a range has applied equally far, has that on its disk, and has no change or drop pending. */
+    /** Whether every replica of a range has applied equally far, has that on its disk, and has no change, drop or index pending. */
     boolean ready() {
         Map<Long, Long> applied = new HashMap<>();
         for (Machine machine : cluster.running()) {
@@ -60,10 +62,19 @@ final class DiskCheck {
                 }
             }
         }
-        return true;
+        return indexes().stream().allMatch(index -> index.getPhase() == WireIndex.Phase.OPEN);
+    }
+
+    private List<WireIndex> indexes() {
+        RangeDescriptor keeper = cluster.rangeOf(IndexEntries.KEEPER);
+        return record(cluster.holders(keeper).getFirst(), keeper.getId())
+                .getMeta()
+                .getIndexes()
+                .getIndexesList();
     }
 
     void check() {
+        EntryCheck.check(cluster, indexes());
         checkOrphans();
         Map<ItemName, Whereabouts> ground = new HashMap<>();
         Map<ItemName, Whereabouts> homes = new HashMap<>();
@@ -73,18 +84,18 @@ final class DiskCheck {
             holders.forEach(other -> compare(range, first, other));
             boolean home = RangeKind.of(range) == RangeKind.HOME;
             Map<ItemName, Whereabouts> items = home ? homes : ground;
-            int before = items.size();
+            int[] held = {0};
             rows(first, range).forEach((row, content) -> {
                 Whereabouts at = whereabouts(row, content);
-                if (at != null && items.put(row.name, at) != null) {
+                held[0] += at == null ? 0 : 1;
+                if (at != null && !IndexEntries.isEntry(row.name.bytes()) && items.put(row.name, at) != null) {
                     throw new Violation("stray copy", row.name + " is stored twice, once at " + row.key);
                 }
             });
             long counted = record(first, range.getId()).getMeta().getItems();
-            if (counted != items.size() - before) {
+            if (counted != held[0]) {
                 throw new Violation(
-                        "item count",
-                        cluster.describe(range) + " counts " + counted + " and holds " + (items.size() - before));
+                        "item count", cluster.describe(range) + " counts " + counted + " and holds " + held[0]);
             }
         }
         if (!ground.equals(homes)) {

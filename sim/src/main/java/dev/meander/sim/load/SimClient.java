@@ -47,6 +47,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,8 @@ public final class SimClient {
     public record Pace(long waitNanos, double quitting) {
         public static final Pace EAGER = new Pace(0, 0);
     }
+
+    private static final Pattern LACKS_INDEX = Pattern.compile("needs an index|being built|cursor's index");
 
     public final Computer computer;
     public final SimLoop loop;
@@ -209,6 +212,23 @@ public final class SimClient {
         });
     }
 
+    /** Builds an index or removes it, and says whether that has ended as asked. */
+    public void index(String layer, String field, boolean wanted, Consumer<Boolean> done) {
+        begin(() -> {
+            world.trace(() -> computer + (wanted ? " builds " : " removes ") + layer + "." + field);
+            CompletableFuture<?> call = wanted ? client.createIndex(layer, field) : client.dropIndex(layer, field);
+            await(call, (_, error) -> {
+                world.count(error != null ? "index.failed" : wanted ? "index.built" : "index.removed");
+                world.trace(() -> computer + " has ended with " + layer + "." + field + " " + error);
+                if (error != null && error.code() != ErrorCode.CONFLICT) {
+                    failed(error);
+                }
+                running--;
+                done.accept(error == null);
+            });
+        });
+    }
+
     public void read(Question question, Pace pace, Consumer<Result> done) {
         begin(() -> {
             Reading reading = new Reading(question, pace, done);
@@ -224,6 +244,10 @@ public final class SimClient {
                     });
                 case STREAM -> reading.pages(client.stream(toSearch(question)), Answer::hits);
                 case EXPORT -> reading.pages(client.export(question.layers()), SimClient::withoutDistance);
+                case BY_FIELD ->
+                    reading.pages(
+                            new FoundPages(client, question, world.chance(0.5) ? 1000 : (int) world.between(1, 12)),
+                            SimClient::withoutDistance);
                 case COUNT -> await(client.count(toSearch(question)), reading::counted);
                 case CONTAINING ->
                     reading.once(client.containing(toSearch(question)), shapes -> withoutDistance(shapes.items()));
@@ -431,7 +455,9 @@ public final class SimClient {
             world.trace(() -> "ends " + read + " " + error);
             running--;
             boolean isQuery = question.kind() != Read.Kind.GET && question.kind() != Read.Kind.EXPORT;
-            boolean excused = isQuery && hasOutlastedNotes(error, begin);
+            boolean excused = (isQuery && hasOutlastedNotes(error, begin))
+                    || (question.kind() == Read.Kind.BY_FIELD
+                            && LACKS_INDEX.matcher(String.valueOf(error)).find());
             if (error != null && !excused) {
                 failed(error);
             }

@@ -54,6 +54,7 @@ public final class Workload {
     private boolean keyed;
     private boolean shaping;
     private boolean ranking;
+    private boolean indexing;
     private boolean stopped;
 
     /** Large values make a server with little memory evict ranges. */
@@ -115,6 +116,40 @@ public final class Workload {
         ranking = true;
     }
 
+    /** Builds and removes indexes of every layer amid the load, and looks items up by field. Before {@link #start}. */
+    public void startIndexes() {
+        indexing = true;
+        LAYERS.forEach(layer -> Change.FIELDS.forEach(field -> keepIndexing(layer, field, true)));
+    }
+
+    private void keepIndexing(String layer, String field, boolean wanted) {
+        long pauseNanos = world.chance(0.3) ? 20 * MILLIS : wanted ? 1500 * MILLIS : 20_000 * MILLIS;
+        world.after(world.between(1, pauseNanos), () -> {
+            if (!stopped) {
+                world.pick(clients).index(layer, field, wanted, ended -> {
+                    world.pick(clients).read(byField(layer, field), Pace.EAGER, result -> {});
+                    keepIndexing(layer, field, wanted != ended);
+                });
+            }
+        });
+    }
+
+    private Question byField(String layer, String field) {
+        List<Clause> where = new ArrayList<>(List.of(new Clause(field, "=", valueOf(field))));
+        where.addAll(where(0.15));
+        return Question.byField(layer, where);
+    }
+
+    /** The instant after an acknowledgement is when an entry is most likely to be missing. */
+    private void lookFor(Edit edit) {
+        edit.details().fields().forEach((field, value) -> {
+            if (value.isPresent() && world.chance(0.3)) {
+                Question question = Question.byField(edit.name().layer(), List.of(new Clause(field, "=", value.get())));
+                world.pick(clients).read(question, Pace.EAGER, result -> {});
+            }
+        });
+    }
+
     /** Adds fairs: layers whose items get every kind of write, and which are dropped a few times meanwhile. */
     public void startFairs() {
         for (long i = world.between(1, 2); i > 0; i--) {
@@ -125,6 +160,9 @@ public final class Workload {
     /** Each has a new layer, since after a drop of unknown outcome the checks can demand little of the old one. */
     private void holdFair() {
         String layer = "fair" + fairs++;
+        if (indexing) {
+            keepIndexing(layer, "n", true);
+        }
         List<Name> names = IntStream.range(0, (int) world.between(1, 24))
                 .mapToObj(i -> new Name(layer, "f" + i))
                 .toList();
@@ -159,19 +197,21 @@ public final class Workload {
             return;
         }
         Name name = world.pick(names);
-        Question question = shaping && world.chance(0.5)
-                ? lookup(world.pick(towns).place(), List.of(name.layer()))
-                : world.chance(0.3)
-                        ? Question.get(name)
-                        : new Question(
-                                Kind.SEARCH,
-                                world.pick(towns).circle(),
-                                List.of(name.layer()),
-                                null,
-                                0,
-                                false,
-                                true,
-                                new Terms(List.of(), null, null));
+        Question question = indexing && world.chance(0.5)
+                ? byField(name.layer(), "n")
+                : shaping && world.chance(0.5)
+                        ? lookup(world.pick(towns).place(), List.of(name.layer()))
+                        : world.chance(0.3)
+                                ? Question.get(name)
+                                : new Question(
+                                        Kind.SEARCH,
+                                        world.pick(towns).circle(),
+                                        List.of(name.layer()),
+                                        null,
+                                        0,
+                                        false,
+                                        true,
+                                        new Terms(List.of(), null, null));
         Edit edit = world.chance(0.4) ? patch(name, world.pick(towns), Condition.NONE, 0, List.of()) : drift(name);
         world.pick(clients).write(List.of(edit), outcomes -> {
             if (!stopped) {
@@ -215,6 +255,9 @@ public final class Workload {
             if (place != null && world.chance(0.3)) {
                 // The instant after an acknowledgement is when a replica is most likely to be behind.
                 world.pick(clients).read(Question.search(new Area.Circle(place, 1)), Pace.EAGER, result -> {});
+            }
+            if (indexing) {
+                lookFor(edits.getLast());
             }
             Shaping.Outline outline = edits.getLast().details().shaping().outline();
             if (outline != null) {
@@ -311,7 +354,7 @@ public final class Workload {
 
     private Object valueOf(String field) {
         return field.equals("n") && world.chance(0.95)
-                ? (Object) (double) world.between(0, 9)
+                ? (Object) (double) world.between(0, indexing ? 2 : 9)
                 : world.pick(List.of("free", "taken"));
     }
 
@@ -378,6 +421,13 @@ public final class Workload {
     }
 
     private void read(SimClient client) {
+        if (indexing && world.chance(0.4)) {
+            read(
+                    client,
+                    byField(world.pick(LAYERS), world.pick(Change.FIELDS)),
+                    new Pace(world.between(1, 50 * MILLIS), 0));
+            return;
+        }
         if (shaping && world.chance(0.5)) {
             read(client, lookup(world.pick(towns).place(), someLayers(0.2)), Pace.EAGER);
             return;
@@ -407,7 +457,7 @@ public final class Workload {
     }
 
     private void read(SimClient client, Question question, Pace pace) {
-        boolean paged = question.kind() == Kind.STREAM || question.kind() == Kind.EXPORT;
+        boolean paged = List.of(Kind.STREAM, Kind.EXPORT, Kind.BY_FIELD).contains(question.kind());
         client.read(
                 question,
                 paged ? pace : Pace.EAGER,

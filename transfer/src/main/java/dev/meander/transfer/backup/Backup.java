@@ -114,7 +114,11 @@ public final class Backup {
                     notes.accept("Without a --name, all shares must be written into this one folder.");
                 }
                 List<Part.Summary> parts = complete(plan, threads, items / share.of(), retry);
-                plan.finish(parts, Contents.manifests(dir, Contents.files(dir))).write(dir);
+                List<Source.Index> indexes = retry.call(client::indexes).stream()
+                        .map(index -> new Source.Index(index.layer(), index.field()))
+                        .toList();
+                plan.finish(parts, Contents.manifests(dir, Contents.files(dir)), indexes)
+                        .write(dir);
                 Files.delete(lockFile);
                 return new Result(
                         parts.stream().mapToLong(Part.Summary::items).sum(),

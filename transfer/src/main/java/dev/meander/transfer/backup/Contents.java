@@ -132,6 +132,15 @@ public final class Contents implements Source {
         return parts.size();
     }
 
+    @Override
+    public List<Index> indexes() {
+        return manifests.stream()
+                .flatMap(manifest -> Stream.ofNullable(manifest.indexes()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
     public Instant started() {
         return Collections.min(manifests.stream().map(Manifest::started).toList());
     }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param servers the ids of the cluster's servers. Clients are not told a cluster's id, but no two clusters share a server.
  * @param slices how many parts it will have
  * @param finished null, and no parts are listed, until it is whole
+ * @param indexes those that the cluster had when it finished; null before format 3
  */
 record Manifest(
         int format,
@@ -34,15 +35,16 @@ record Manifest(
         Instant started,
         @Nullable Instant finished,
         int slices,
-        List<Part.Summary> parts) {
-    /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. Format 3 adds shapes. */
+        List<Part.Summary> parts,
+        @Nullable List<Source.Index> indexes) {
+    /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. Format 3 adds shapes and indexes. */
     private static final int FORMAT = 3;
 
     private static final SealedJson JSON = new SealedJson("backup", "the manifest of a backup", FORMAT);
 
     static Manifest plan(Share share, @Nullable String name, List<String> servers, int slices) {
         return new Manifest(
-                FORMAT, UUID.randomUUID().toString(), share, name, null, servers, now(), null, slices, List.of());
+                FORMAT, UUID.randomUUID().toString(), share, name, null, servers, now(), null, slices, List.of(), null);
     }
 
     static List<String> serversOf(MeanderClient client) {
@@ -60,11 +62,11 @@ record Manifest(
         return manifest;
     }
 
-    Manifest finish(List<Part.Summary> written, List<Manifest> inFolder) {
+    Manifest finish(List<Part.Summary> written, List<Manifest> inFolder, List<Source.Index> itsIndexes) {
         Map<Integer, String> others = new TreeMap<>();
         inFolder.forEach(other -> others.put(other.share.number(), other.id));
         others.remove(share.number());
-        return new Manifest(format, id, share, name, others, servers, started, now(), slices, written);
+        return new Manifest(format, id, share, name, others, servers, started, now(), slices, written, itsIndexes);
     }
 
     boolean saw(Manifest other) {

@@ -44,6 +44,14 @@ public record OneLayer(Source whole, String layer, String into) implements Sourc
         return whole.parts();
     }
 
+    @Override
+    public List<Index> indexes() {
+        return whole.indexes().stream()
+                .filter(index -> index.layer().equals(layer))
+                .map(index -> new Index(into, index.field()))
+                .toList();
+    }
+
     /** A misspelt layer, or a time after its drop, must not pass for a restore that has succeeded. */
     @Override
     public void prepare(IntPredicate wanted) throws IOException {

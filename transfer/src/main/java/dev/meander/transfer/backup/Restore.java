@@ -102,6 +102,10 @@ public final class Restore {
             if (left.get() == 0) {
                 retry.run(() -> ledger.check(progress, backup.lasting()));
                 Layout.finish(client);
+                for (Source.Index index : backup.indexes()) {
+                    notes.accept("Building the index of " + index.layer() + " by " + index.field() + ".");
+                    retry.run(() -> client.createIndex(index.layer(), index.field()));
+                }
                 retry.run(() -> ledger.close(number));
             }
             return left.get();

@@ -17,6 +17,8 @@ import java.util.function.IntPredicate;
 
 /** What a restore loads: items in parts, each of which has the names that hash into one slice. */
 public interface Source {
+    record Index(String layer, String field) {}
+
     /** The same wherever and whenever it has the same items in the same parts, and for no other. */
     String id();
 
@@ -26,6 +28,11 @@ public interface Source {
     }
 
     int parts();
+
+    /** The indexes by field that a restore builds. */
+    default List<Index> indexes() {
+        return List.of();
+    }
 
     /** How many of its items never expire, if it knows that without reading them. Otherwise 0. */
     default long lasting() {

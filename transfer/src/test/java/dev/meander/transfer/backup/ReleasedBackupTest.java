@@ -54,7 +54,8 @@ class ReleasedBackupTest {
                         later,
                         later,
                         own.slices(),
-                        own.parts())
+                        own.parts(),
+                        null)
                 .write(dir);
 
         assertThatThrownBy(() -> Contents.check(dir, 2))

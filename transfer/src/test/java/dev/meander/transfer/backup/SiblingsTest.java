@@ -63,6 +63,7 @@ class SiblingsTest {
                 Instant.ofEpochSecond(60L * fromMinute),
                 Instant.ofEpochSecond(60L * toMinute),
                 0,
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.geo.Geo;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.TooLargeException;
 import java.util.function.Supplier;
 
@@ -18,7 +21,27 @@ public final class Checks {
     }
 
     public static byte[] layer(String layer) {
+        if (IndexEntries.isEntryLayer(layer)) {
+            throw invalid(IndexEntries.RESERVED);
+        }
         return text("layer", layer, ItemName.MAX_LAYER_BYTES);
+    }
+
+    public static int pageLimit(int limit) {
+        if (limit < 1 || limit > RequestLimits.MAX_READS) {
+            throw new MeanderException(
+                    limit < 1 ? ErrorCode.INVALID : ErrorCode.TOO_LARGE,
+                    "a page's limit is from 1 to " + RequestLimits.MAX_READS + ", not " + limit);
+        }
+        return limit;
+    }
+
+    public static void field(String name) {
+        try {
+            Attributes.checkName(name);
+        } catch (IllegalArgumentException e) {
+            throw invalid(e);
+        }
     }
 
     public static void position(double lat, double lon) {

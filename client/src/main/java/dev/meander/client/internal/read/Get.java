@@ -29,6 +29,7 @@ public final class Get extends Operation {
     private final boolean values;
     private LongSupplier time;
     private boolean missedOnce;
+    private Trace trace = new Trace();
 
     /**
      * The last place that was found to lack its version. If the home then still names it, that change was the latest
@@ -48,6 +49,11 @@ public final class Get extends Operation {
         this.values = values;
         this.onItem = onItem;
         this.time = scope.cluster.peers::timeMillis;
+    }
+
+    Get tracedBy(Trace own) {
+        trace = own;
+        return this;
     }
 
     /** Counts the time left from this, and not from the time of the last reply. */
@@ -82,7 +88,9 @@ public final class Get extends Operation {
         }
         LocateRequest request =
                 LocateRequest.newBuilder().setName(name.toWire()).build();
-        new Locate(scope, name.homeKey(), request, this::located).resume();
+        new Locate(scope, name.homeKey(), request, this::located)
+                .tracedBy(trace)
+                .resume();
     }
 
     private void located(LocateReply reply) {
@@ -106,7 +114,7 @@ public final class Get extends Operation {
     /** @param successor the change that is to follow, if the place is a former one */
     private void fetch(Place place, @Nullable Place successor) {
         boolean former = successor != null;
-        Fetch fetch = new Fetch(scope, new Trace()) {
+        Fetch fetch = new Fetch(scope, trace) {
             private @Nullable WireItem found;
 
             @Override

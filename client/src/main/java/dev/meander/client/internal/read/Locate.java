@@ -35,6 +35,7 @@ public final class Locate extends WaitingOperation {
     private final LeaderSearch search;
     private @Nullable Peer asked;
     private String lastRefusal = "";
+    private @Nullable Trace trace;
 
     /** By its last reply. Ordinary writes would only add to the load. */
     private boolean overloaded;
@@ -70,6 +71,11 @@ public final class Locate extends WaitingOperation {
             return false;
         }
         return true;
+    }
+
+    Locate tracedBy(Trace own) {
+        trace = own;
+        return this;
     }
 
     public boolean mayHaveTakenEffect() {
@@ -120,6 +126,9 @@ public final class Locate extends WaitingOperation {
             wakeBy(now + Math.min(nanosLeft(), Math.max(PING_POLL_NANOS, peer.silenceNanos(now) / 4)));
         } else if (route != null && peer != null) {
             asked = peer;
+            if (trace != null) {
+                trace.asked(peer, false);
+            }
             Message.Builder message = request.toBuilder();
             scope.nameGrant(message);
             if (source != null && peer.clusterVersion >= Protocol.SINCE_0_7) {

@@ -47,6 +47,7 @@ public final class MultiGet extends Operation {
 
     private static final ReadResult<Optional<Item>> OPEN = new ReadResult<>(null, null);
 
+    private final Trace trace;
     private final List<ItemName> names;
     private final boolean values;
     private final UnaryOperator<Item> kept;
@@ -72,7 +73,18 @@ public final class MultiGet extends Operation {
             boolean values,
             UnaryOperator<Item> kept,
             Consumer<List<ReadResult<Optional<Item>>>> onResults) {
+        this(scope, new Trace(), names, values, kept, onResults);
+    }
+
+    MultiGet(
+            Scope scope,
+            Trace trace,
+            List<ItemName> names,
+            boolean values,
+            UnaryOperator<Item> kept,
+            Consumer<List<ReadResult<Optional<Item>>>> onResults) {
         super(scope);
+        this.trace = trace;
         this.names = names;
         this.values = values;
         this.kept = kept;
@@ -162,6 +174,7 @@ public final class MultiGet extends Operation {
                     some.stream().filter(name -> !mentioned.contains(name)).forEach(name -> found(name, null));
                     own.end(this::resume);
                 })
+                .tracedBy(trace)
                 .resume();
     }
 
@@ -240,6 +253,7 @@ public final class MultiGet extends Operation {
                             onResult.accept(new ReadResult<>(item, null));
                             resume();
                         }))
+                .tracedBy(trace)
                 .resume();
     }
 
@@ -247,7 +261,7 @@ public final class MultiGet extends Operation {
         private final Set<ItemName> rest;
 
         BatchFetch(Scope own, Set<ItemName> rest) {
-            super(own, new Trace());
+            super(own, MultiGet.this.trace);
             this.rest = rest;
         }
 

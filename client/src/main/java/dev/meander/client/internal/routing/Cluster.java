@@ -1,15 +1,19 @@
 package dev.meander.client.internal.routing;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeHint;
+import dev.meander.wire.WireIndex;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -35,6 +39,12 @@ public final class Cluster {
     public final Backlog backlog;
     public final HedgeDelay hedgeDelay;
     public final HedgeBudget hedges = new HedgeBudget();
+
+    /** By layer: its indexes, as some home last gave them. */
+    public final Cache<String, List<WireIndex>> indexes = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(IndexEntries.MAX_INDEXES)
+            .build();
 
     public Cluster(Loop loop, Network network, List<String> seeds, SharedMap shared, Stamps stamps) {
         this.loop = loop;

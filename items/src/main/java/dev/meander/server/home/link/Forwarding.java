@@ -79,6 +79,12 @@ final class Forwarding {
 
     /** The step's origin has answered with the one that is to go on in its place. */
     void forward(Step step, Change next) {
+        if (!next.getGuard().isEmpty()) {
+            if (step.sender().isWaiting()) {
+                step.sender().differs(next.getAttributes());
+            }
+            return;
+        }
         if (step.sender() instanceof Inspector inspector) {
             if (inspector.isWaiting()) {
                 inspector.shown(next.getAttributes());
@@ -262,6 +268,13 @@ final class Forwarding {
         public void stepped(StepReply.Result result, long floor) {
             release();
             patch.sender().stepped(result, floor);
+            proceed();
+        }
+
+        @Override
+        public void differs(ByteString attributes) {
+            release();
+            patch.sender().differs(attributes);
             proceed();
         }
     }

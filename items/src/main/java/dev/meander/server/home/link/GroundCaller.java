@@ -2,6 +2,7 @@ package dev.meander.server.home.link;
 
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
@@ -60,6 +61,11 @@ public final class GroundCaller {
         boolean isWaiting();
 
         void stepped(StepReply.Result result, long floor);
+
+        /** In place of {@link #stepped}, for a guarded step that has been refused: the attributes of the row that it replaces. */
+        default void differs(ByteString attributes) {
+            throw new IllegalStateException("the step had no guard");
+        }
     }
 
     record Step(Key key, ChangeRecord change, Sender sender, long beganNanos) {}

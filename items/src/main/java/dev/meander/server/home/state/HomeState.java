@@ -113,6 +113,7 @@ public final class HomeState implements RangeState {
     private final RestoreFence fence;
     private final LayerFences layerFences;
     private final KeyReceipts keys;
+    private final FieldIndexes indexes;
     private long items;
     private long bytes;
     private long highestVersion;
@@ -149,6 +150,7 @@ public final class HomeState implements RangeState {
         this.fence = new RestoreFence(meta);
         this.keys = new KeyReceipts(span, meta);
         this.layerFences = new LayerFences(meta);
+        this.indexes = new FieldIndexes(meta);
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
                 .forEach(change -> pending.add(new Pending(ChangeRecord.of(change))));
@@ -240,6 +242,10 @@ public final class HomeState implements RangeState {
 
     public KeyReceipts keys() {
         return keys;
+    }
+
+    public FieldIndexes indexes() {
+        return indexes;
     }
 
     public LayerCuts cuts() {
@@ -354,6 +360,10 @@ public final class HomeState implements RangeState {
         }
         if (command.hasPolicy()) {
             return cuts.policies.apply(command.getPolicy(), span);
+        }
+        if (command.hasIndexes()) {
+            indexes.apply(command.getIndexes());
+            return null;
         }
         if (command.hasRestore()) {
             return fence.take(command.getRestore());
@@ -808,7 +818,7 @@ public final class HomeState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        RangeMeta.Builder meta = layerFences.describe(keys.describe(RangeMeta.newBuilder()));
+        RangeMeta.Builder meta = layerFences.describe(keys.describe(indexes.describe(RangeMeta.newBuilder())));
         return cuts.describe(fence.describe(
                         time.getReachedMs() == 0 && time.getAllowanceMs() == 0 ? meta : meta.setTime(time)))
                 .setItems(items)

@@ -3,6 +3,8 @@ package dev.meander.server.home.write;
 import static dev.meander.server.base.Counters.Event.ITEMS_INSERTED_IN_BULK;
 import static dev.meander.server.base.Counters.Event.WRITES;
 
+import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.Insertion;
@@ -94,6 +96,18 @@ final class BulkInsert {
         receipt = insertion.receipt();
         pending = insertion.pending();
         sentNanos = home.services.loop().nanos();
+        if (home.state().indexes().keepsAny()) {
+            List<ChangeRecord> changes = pending.stream().map(ChangeRecord::of).toList();
+            home.indexes.entries.write(ChangeRecords.unpack(changes), this::sendAll);
+        } else {
+            sendAll();
+        }
+    }
+
+    private void sendAll() {
+        if (ended) {
+            return;
+        }
         BitSet skipped = BitSet.valueOf(receipt.getSkipped().toByteArray());
         open = 1;
         int end = 0;

@@ -9,6 +9,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.home.index.HomeIndexes;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
@@ -59,6 +60,7 @@ final class HomeLeader {
     final ReceiptRoom receipts;
     final KeyedWrites keyed;
     final ShapeWrites shapes;
+    final HomeIndexes indexes;
 
     private final HomeReads reads;
     private final Replica replica;
@@ -106,6 +108,8 @@ final class HomeLeader {
         this.keyed = new KeyedWrites(services, this::state, keyRoom);
         this.shapes = new ShapeWrites(
                 ground, services.map(), tilings, this::isCurrent, confirmed -> leadership.confirm(confirmed, () -> {}));
+        this.indexes = new HomeIndexes(
+                new HomeIndexes.Home(services.loop(), services.counters(), replica, reads, ground, this::isCurrent));
         this.log = new HomeLog(this, leadership);
         this.time = new ExpiryClock(this, uptimes, services.clusterTime());
     }

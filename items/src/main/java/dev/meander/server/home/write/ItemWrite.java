@@ -79,6 +79,9 @@ final class ItemWrite implements GroundCaller.Sender {
     /** The pieces of the shapes that its change stores or discards are in place. */
     private boolean spread;
 
+    /** So are its entries in the indexes of its layer. */
+    private boolean entered;
+
     /** The request that waits to hear whether its ground can take it, or for room there, if any. */
     private @Nullable Request checking;
 
@@ -414,7 +417,24 @@ final class ItemWrite implements GroundCaller.Sender {
         proposed = true;
         waitingNanos = home.services.loop().nanos();
         spread = false;
-        if (logged.change.hasOutline()) {
+        entered = false;
+        if (home.indexes.entries.areDue(logged.change)) {
+            differs(ByteString.EMPTY);
+        } else {
+            proceed();
+        }
+    }
+
+    @Override
+    public void differs(ByteString attributes) {
+        home.indexes.entries.write(requireNonNull(pending).change, attributes, () -> {
+            entered = true;
+            proceed();
+        });
+    }
+
+    private void proceed() {
+        if (!spread && requireNonNull(pending).change.hasOutline()) {
             spreadFirst();
         } else {
             sendStep();
@@ -431,7 +451,8 @@ final class ItemWrite implements GroundCaller.Sender {
     private void sendStep() {
         ChangeRecord change = requireNonNull(pending).change;
         ChangeRecord step = departing ? change.departure() : change;
-        home.ground.send(stepKey(), spread ? step.spread() : step, this);
+        step = spread ? step.spread() : step;
+        home.ground.send(stepKey(), entered ? step : home.indexes.entries.guarded(step, change), this);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.RequestLimits;
@@ -40,6 +41,7 @@ final class NewItems {
         for (PackedItems item = new PackedItems(sent.getItems()); item.next(); ) {
             checkArgument(keys.size() < RequestLimits.MAX_WRITES, "a bulk insert has too many items");
             checkArgument(ItemName.isWellFormed(item.name()), WriteRules.NAME_RULE);
+            checkArgument(!IndexEntries.isEntry(item.name()), IndexEntries.RESERVED);
             Geo.checkPosition(item.lat(), item.lon());
             if (!item.attributes().isEmpty()) {
                 Attributes.check(item.attributes().toByteArray(), false);

@@ -9,6 +9,7 @@ import dev.meander.geo.Geometry;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.Protocol;
@@ -20,6 +21,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.admission.WriteBudget;
+import dev.meander.server.home.index.HomeIndexes;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
@@ -32,6 +34,7 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.server.shape.TilingQueue;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.WireIndex;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
@@ -224,6 +227,12 @@ public final class WriteService {
         }
     }
 
+    /** See {@link HomeIndexes#advance}. */
+    public HomeIndexes.Progress advance(Replica home, WireIndex index) {
+        HomeLeader leader = leaderOf(home);
+        return leader == null ? HomeIndexes.Progress.STUCK : leader.indexes.advance(index);
+    }
+
     /** Whether the home of this key is led here, and has a change that rising floors keep overtaking. */
     public boolean hasOvertakenChange(Key key) {
         Replica home = replicas.owning(key);
@@ -267,6 +276,9 @@ public final class WriteService {
     private @Nullable Failure refusal(Write write) {
         if (!ItemName.isWellFormed(write.getName())) {
             return Wire.failure(Failure.Code.INVALID, WriteRules.NAME_RULE);
+        }
+        if (IndexEntries.isEntry(write.getName())) {
+            return Wire.failure(Failure.Code.INVALID, IndexEntries.RESERVED);
         }
         boolean marked = Outlines.isMarked(write.getAttributes());
         int outlineBytes = marked ? Geometry.MAX_BYTES : 0;

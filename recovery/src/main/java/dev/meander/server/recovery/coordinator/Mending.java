@@ -61,7 +61,9 @@ final class Mending {
                 && !held.covers(Span.HOMES)
                 && (!ground.isEmpty() || held.spans().equals(session.revived().spans()));
         report.audited(0);
-        return (narrow ? mendWhatWasLost(held) : completedFuture(false))
+        return new IndexRenewal(session)
+                .suspend()
+                .thenCompose(_ -> narrow ? mendWhatWasLost(held) : completedFuture(false))
                 .thenCompose(done -> done ? completedFuture(null) : mendEverything());
     }
 
@@ -96,7 +98,10 @@ final class Mending {
                 .thenCompose(_ -> finishOthers.get())
                 .thenCompose(_ -> reconciler.finishPending(homes))
                 .thenCompose(_ -> rebuildShapes(homes))
-                .thenCompose(held -> release(ground).thenCompose(_ -> release(held)));
+                .thenCompose(held -> new IndexRenewal(session)
+                        .renew()
+                        .thenCompose(_ -> release(ground))
+                        .thenCompose(_ -> release(held)));
     }
 
     /** Gives the homes that are held afterwards. */

@@ -3,6 +3,7 @@ package dev.meander.server.range.history;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Cut;
@@ -202,7 +203,10 @@ public final class RangeHistory {
     }
 
     public boolean records(ItemName name) {
-        return layers != 0 && !mending && (layers & HistoryRecord.layerBit(name.bytes(), 0)) != 0;
+        return layers != 0
+                && !mending
+                && !IndexEntries.isEntry(name.bytes())
+                && (layers & HistoryRecord.layerBit(name.bytes(), 0)) != 0;
     }
 
     /** The step has stored its row. */

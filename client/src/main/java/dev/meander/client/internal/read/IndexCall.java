@@ -1,0 +1,140 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.FieldIndex;
+import dev.meander.client.internal.call.AwaitMap;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.geo.Key;
+import dev.meander.protocol.IndexEntries;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.IndexChange;
+import dev.meander.wire.IndexReply;
+import dev.meander.wire.IndexRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.WireIndex;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Asks for an index to be built or removed, and waits for as long as the servers get on with that. */
+public final class IndexCall {
+    private static final long FIRST_PAUSE_NANOS = 5_000_000;
+    private static final long MAX_PAUSE_NANOS = 200_000_000;
+
+    private final Scope scope;
+    private final String layer;
+    private final String field;
+    private final boolean removes;
+    private final Consumer<Boolean> done;
+    private long pauseNanos = FIRST_PAUSE_NANOS;
+
+    /** The table has been seen with such an index. */
+    private boolean existed;
+
+    /** It has been seen as this call wants it, though perhaps unfinished. */
+    private boolean begun;
+
+    /** @param done hears, of a removal, whether there was such an index */
+    public IndexCall(Scope scope, String layer, String field, boolean removes, Consumer<Boolean> done) {
+        this.scope = scope;
+        this.layer = layer;
+        this.field = field;
+        this.removes = removes;
+        this.done = done;
+    }
+
+    /** Those of a layer, or of all if that is empty. */
+    public static void list(Scope scope, String layer, Consumer<List<FieldIndex>> done) {
+        ask(
+                scope,
+                IndexEntries.KEEPER,
+                IndexRequest.newBuilder().setLayer(layer),
+                new Trace(),
+                reply -> done.accept(reply.getTable().getIndexesList().stream()
+                        .filter(IndexEntries::isWanted)
+                        .map(index -> new FieldIndex(
+                                index.getLayer(), index.getField(), index.getPhase() == WireIndex.Phase.OPEN))
+                        .sorted(Comparator.comparing(FieldIndex::layer).thenComparing(FieldIndex::field))
+                        .toList()));
+    }
+
+    /** A cluster that has yet to be upgraded has no index, and is not asked. */
+    static void ask(Scope scope, Key home, IndexRequest.Builder request, Trace trace, Consumer<IndexReply> then) {
+        AwaitMap.forVersion(scope, () -> {
+            if (scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7) {
+                Message message = Message.newBuilder()
+                        .setIndex(request.setHome(Wire.of(home)))
+                        .build();
+                new Locate(scope, home, message, reply -> then.accept(reply.getIndexReply()))
+                        .tracedBy(trace)
+                        .resume();
+            } else if (request.hasChange()) {
+                scope.fail(Errors.onLoop(ErrorCode.INVALID, "indexes need cluster version 5; run `meander upgrade`"));
+            } else {
+                then.accept(IndexReply.getDefaultInstance());
+            }
+        });
+    }
+
+    public void start() {
+        send(IndexRequest.newBuilder());
+    }
+
+    private void send(IndexRequest.Builder request) {
+        ask(
+                scope,
+                IndexEntries.KEEPER,
+                request.setLayer(layer),
+                new Trace(),
+                reply -> replied(reply, request.hasChange()));
+    }
+
+    private void replied(IndexReply reply, boolean toChange) {
+        List<WireIndex> own = reply.getTable().getIndexesList().stream()
+                .filter(index -> index.getField().equals(field))
+                .toList();
+        boolean wanted = own.stream().anyMatch(IndexEntries::isWanted);
+        List<WireIndex> unfinished = own.stream()
+                .filter(index -> IndexEntries.isWanted(index) != removes && index.getPhase() != WireIndex.Phase.OPEN)
+                .toList();
+        existed |= wanted;
+        begun |= toChange && wanted != removes;
+        if (!begun) {
+            // Even if there is nothing to change: that tests the caller's right, and stops any earlier change on its
+            // way.
+            doubt("the index may or may not change: ");
+            send(IndexRequest.newBuilder()
+                    .setChange(IndexChange.newBuilder()
+                            .setField(field)
+                            .setRemoves(removes)
+                            .setRevision(reply.getTable().getRevision())));
+        } else if (!removes && !wanted) {
+            scope.fail(Errors.onLoop(ErrorCode.CONFLICT, "the index has been removed while it was being built"));
+        } else if (unfinished.isEmpty()) {
+            done.accept(existed);
+        } else {
+            await(reply, unfinished.get(0).getNumber());
+        }
+    }
+
+    private void await(IndexReply reply, long number) {
+        String goesOn = "the index is still being " + (removes ? "removed" : "built") + ": ";
+        doubt(goesOn);
+        if (!reply.containsObstacles(number)) {
+            scope.renew();
+        } else if (scope.nanosLeft() <= pauseNanos) {
+            scope.fail(Errors.onLoop(ErrorCode.UNAVAILABLE, reply.getObstaclesOrThrow(number)));
+            return;
+        }
+        scope.cluster.loop.schedule(pauseNanos, this::start);
+        pauseNanos = Math.min(MAX_PAUSE_NANOS, pauseNanos + pauseNanos / 2);
+    }
+
+    private void doubt(String words) {
+        scope.reword(error -> error.code() == ErrorCode.UNAVAILABLE
+                ? Errors.onLoop(ErrorCode.OUTCOME_UNKNOWN, words + error.getMessage())
+                : error);
+    }
+}
