@@ -10,15 +10,21 @@ import java.util.function.LongSupplier;
  * rest idle. On a small machine the network and the disk can take several times what the thread does.
  */
 final class BusyMeter implements DoubleSupplier {
+    private static final OperatingSystemMXBean MACHINE =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
     private final LongSupplier processorNanos;
-    private final OperatingSystemMXBean machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final int cores = Runtime.getRuntime().availableProcessors();
     private long wallNanos = System.nanoTime();
     private long cpuNanos;
 
     BusyMeter(LongSupplier processorNanos) {
         this.processorNanos = processorNanos;
         this.cpuNanos = processorNanos.getAsLong();
+    }
+
+    static long processNanosPerCore() {
+        return MACHINE.getProcessCpuTime() / CORES;
     }
 
     @Override
@@ -29,7 +35,7 @@ final class BusyMeter implements DoubleSupplier {
         wallNanos = wall;
         cpuNanos = cpu;
         // Reading the machine's load is dear, and with more cores it seldom matters. It is NaN or negative if unknown.
-        double load = cores <= 2 ? machine.getCpuLoad() : 0;
-        return Math.min(1, Math.max(own, load > 0 ? 1 - cores * (1 - load) : 0));
+        double load = CORES <= 2 ? MACHINE.getCpuLoad() : 0;
+        return Math.min(1, Math.max(own, load > 0 ? 1 - CORES * (1 - load) : 0));
     }
 }

@@ -108,4 +108,9 @@ public interface Loop extends Executor {
     default long processorNanos() {
         return nanos();
     }
+
+    /** The processor time of its whole process, for each core that the process has. It may be coarse. One that cannot tell stands still. */
+    default long processNanosPerCore() {
+        return 0;
+    }
 }

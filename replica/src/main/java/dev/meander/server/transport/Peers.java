@@ -7,6 +7,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Protocol;
 import dev.meander.raft.Message;
 import dev.meander.server.base.Median;
+import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.base.Urgency;
@@ -371,6 +372,7 @@ public final class Peers {
     private void watchStarvation(long nowNanos) {
         boolean was = starvation.isStraggling();
         distant = isDistantFromAll();
+        starvation.countRefusals(services.counters().get(Counters.Event.REQUESTS_SHED), nowNanos);
         starvation.tick(
                 nowNanos,
                 host.isImporting(),

@@ -8,11 +8,11 @@ import java.util.stream.LongStream;
  * straggler leads nothing and holds no lease, so no write waits for it.
  *
  * <p>The measure is its <em>delay</em>: for how long in one pass the loop had work and no processor. So a server that is
- * merely overloaded is no straggler. One whose loop is on time, and whose round trips to all peers are slow, has the
+ * merely overloaded is no straggler, and neither is one whose own other threads have the processors. One whose loop is on time, and whose round trips to all peers are slow, has the
  * greatest delay: a lease runs from the asking, and would be over when it came.
  *
  * <p>Stepping aside gives the peers more work, so none does it while a quarter of them
- * are late or unfit, or while one of them is aside. Nothing's safety rests on it.
+ * are late, unfit or refusing clients, or while one of them is aside. Nothing's safety rests on it.
  */
 final class Starvation {
     /** One pause, however long, makes no straggler. It is also the delay of a peer that can take no leads. */
@@ -35,9 +35,19 @@ final class Starvation {
     /** Each relapse within this time doubles the hold, up to this. */
     private static final long MAX_HOLD_NANOS = 32_000_000_000L;
 
+    /** Clients that are refused hold back, so an overloaded server refuses some only now and then. */
+    private static final long REFUSING_NANOS = 3_000_000_000L;
+
     private final Loop loop;
     private final long tickNanos;
     private long lastNanos;
+    private long processNanos;
+
+    /** Of its cores, what the whole process has lately had. */
+    private double processShare;
+
+    private long refusals;
+    private long refusedNanos = Long.MIN_VALUE / 2;
     private double lateNanos;
     private double delayNanos;
     private long starvedNanos = Long.MIN_VALUE / 2;
@@ -54,12 +64,22 @@ final class Starvation {
         this.loop = loop;
         this.tickNanos = tickNanos;
         this.lastNanos = loop.nanos();
+        this.processNanos = loop.processNanosPerCore();
+    }
+
+    /** Takes how many requests of clients it has ever refused for want of time. */
+    void countRefusals(long total, long nowNanos) {
+        refusedNanos = total > refusals ? nowNanos : refusedNanos;
+        refusals = total;
     }
 
     /** It is {@code needed} if another straggler has the better right to be aside. */
     void tick(long nowNanos, boolean importing, boolean distant, boolean needed, LongStream peerDelays) {
         long late = nowNanos - lastNanos - tickNanos;
         lateNanos = smoothed(lateNanos, late);
+        long spentNanos = loop.processNanosPerCore() - processNanos;
+        processNanos += spentNanos;
+        processShare = (processShare + (double) spentNanos / Math.max(1, nowNanos - lastNanos)) / 2;
         if (late < PUNCTUAL_NANOS) {
             add(distant ? MAX_DELAY_NANOS : 0);
         } else {
@@ -96,7 +116,7 @@ final class Starvation {
     }
 
     private void addPass(long nanos, long processorNanos) {
-        add(processorNanos < FAIR_SHARE * nanos ? nanos - processorNanos : 0);
+        add(processorNanos < FAIR_SHARE * nanos && processShare < FAIR_SHARE ? nanos - processorNanos : 0);
     }
 
     private void add(long sampleNanos) {
@@ -109,10 +129,12 @@ final class Starvation {
 
     /**
      * For peers to compare theirs with. A starved server may wait for the processor between passes rather than in them,
-     * so one whose ticks are all very late, for whatever reason, gives a figure that makes nobody a straggler.
+     * so one whose ticks are all very late, for whatever reason, gives a figure that makes nobody a straggler. So does one that refuses clients.
      */
     long delayNanos() {
-        return (long) Math.max(delayNanos, lateNanos / (TIMES_THE_PEERS - 1));
+        return lastNanos - refusedNanos < REFUSING_NANOS
+                ? MAX_DELAY_NANOS
+                : (long) Math.max(delayNanos, lateNanos / (TIMES_THE_PEERS - 1));
     }
 
     /** Whether it has a straggler's delay, and so should put off what work it can. */

@@ -13,6 +13,7 @@ class StarvationTest implements Loop {
     private long now;
     private long ticked;
     private long processor;
+    private double processShare;
     private long passNanos;
     private long missedNanos;
     private boolean importing;
@@ -46,6 +47,23 @@ class StarvationTest implements Loop {
     @Test
     void norIsSharingACoreWithItsOwnWork() {
         assertThat(run(50, 200, 120, 0, 0)).isFalse();
+    }
+
+    @Test
+    void norIsLosingItsCoresToItsOwnOtherThreads() {
+        processShare = 0.5;
+        assertThat(run(50, 80, 70, 0, 0)).isFalse();
+    }
+
+    @Test
+    void aPeerThatRefusesClientsIsNoMeasureUntilItHasLongStopped() {
+        starvation.countRefusals(1, now);
+        run(25, 0, 0, 0, 0);
+        assertThat(starvation.delayNanos()).isEqualTo(Starvation.MAX_DELAY_NANOS);
+
+        starvation.countRefusals(1, now);
+        run(10, 0, 0, 0, 0);
+        assertThat(starvation.delayNanos()).isZero();
     }
 
     @Test
@@ -133,6 +151,11 @@ class StarvationTest implements Loop {
     @Override
     public long processorNanos() {
         return processor;
+    }
+
+    @Override
+    public long processNanosPerCore() {
+        return (long) (processShare * (double) now);
     }
 
     @Override
