@@ -14,6 +14,7 @@ import dev.meander.server.config.Setting;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.core.ReplicaTable;
 import dev.meander.server.range.core.SplitPolicy;
+import dev.meander.server.range.health.SyncMonitor;
 import dev.meander.server.range.memory.Residency;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.transport.Peers;
@@ -72,6 +73,7 @@ public final class LoadEstimator {
     private final ReplicaTable table;
     private final Peers peers;
     private final Residency residency;
+    private final SyncMonitor syncs;
 
     private final DoubleSupplier meter;
     /** The limits for this server's cores. */
@@ -99,7 +101,8 @@ public final class LoadEstimator {
     private double calmItems;
     private double crowdShare = 1;
 
-    LoadEstimator(Services services, ReplicaTable table, Peers peers, Residency residency) {
+    LoadEstimator(Services services, ReplicaTable table, Peers peers, Residency residency, SyncMonitor syncs) {
+        this.syncs = syncs;
         this.services = services;
         this.table = table;
         this.peers = peers;
@@ -141,6 +144,11 @@ public final class LoadEstimator {
         long now = services.loop().nanos();
         long explained = residency.isWarming() ? failover.catchUpNanos() : failover.stallNanos();
         return now - peers.wokeNanos(now) < explained ? Long.MAX_VALUE : explained;
+    }
+
+    /** About what an entry takes with none ahead of it, if other servers' disks are like this one's. A busy loop hears late of its syncs. */
+    public long commitNanos() {
+        return (long) (2 * (1 - busy) * (double) syncs.recentNanos());
     }
 
     /** Of the loop, from 0 to 1. */

@@ -147,7 +147,7 @@ public final class Replicas {
         this.logBudget = new LogBudget(services.settings(), persistence::isLogBehind, persistence::hasRoomToLog);
         this.peers = new Peers(services, intervals, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
-        this.loadEstimator = new LoadEstimator(services, table, peers, residency);
+        this.loadEstimator = new LoadEstimator(services, table, peers, residency, syncMonitor);
         this.snapshotSender = new SnapshotSender(services, persistence);
         this.postRestartRetention = new PostRestartRetention(
                 services, () -> table.overlapping(Span.GROUND).stream().map(Replica::state));

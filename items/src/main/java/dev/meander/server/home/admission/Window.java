@@ -9,166 +9,198 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Bounds the work that homes have logged and the ground has yet to finish, since a logged write can no longer be refused.
- * There is room for a least amount, and for as much again as has lately been finished. So the window doubles with each round
- * trip while the ground keeps up. Other writes wait unlogged. While it is congested, those that would not finish before
- * their clients doubt them are refused.
- */
+/** Bounds the writes in one queue, and keeps the others in a line before it, where they can still be refused. The package has the rules. */
 public final class Window {
-    private static final long CONGESTED_NANOS = 4_000_000_000L;
+    /** A write gives its places up after so long, or one that waits for another range would hold up this one's writers. */
+    public static final long PLACE_NANOS = 1_000_000_000;
 
-    private static final int FEW_OF_LEAST = 16;
+    /** A queue that is not late has room for a burst of so many, beyond its size. */
+    private static final int BURST = 1024;
+
+    /** Added in each round trip. It is the least size, and brings the windows of different servers to like sizes. */
+    private static final int FAIR_STEP = 32;
+
+    /** For a write's time in the window, beyond what it takes with none ahead of it. */
+    private static final long TARGET_NANOS = 300_000_000;
+
+    private static final long MOST_TARGET_NANOS = 1_500_000_000;
+
+    /** How much faster than writes leave a line may refill the window. All at once, they would travel as one lump. */
+    private static final double PACE = 1.25;
+
+    private static final long TICK_NANOS = 100_000_000;
+    private static final long LATE_NANOS = 250_000_000;
+
+    /** Longer than a slow disk leaves between two syncs, and shorter than an election. */
+    private static final long STANDSTILL_NANOS = 750_000_000;
+
+    /** A standstill so soon after another is no stall, but the queue's way of finishing. */
+    private static final long LUMPS_NANOS = 3 * STANDSTILL_NANOS;
+
+    /** For how long a late line must move without getting shorter, before it is taken for an overload. */
+    private static final long PATIENCE_NANOS = 700_000_000;
+
+    private static final int FEW_INVITATIONS = 32;
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final Failure NO_TIME = Wire.failure(
-            Failure.Code.NOT_SENT, Wire.GROUND_SILENT, "the ground that the write needs is behind with earlier ones");
+            Failure.Code.NOT_SENT, Wire.GROUND_SILENT, "a range that the write needs is behind with earlier ones");
 
-    /** One write's wait for room, and then its part of that. */
-    public static final class Turn {
-        private final long deadlineNanos;
-        private final Consumer<@Nullable Failure> verdict;
-        private @Nullable Window holder;
+    private record Waiter(long sinceNanos, long deadlineNanos, Consumer<@Nullable Failure> verdict) {}
 
-        /** When it began to wait, and later when it got its room. */
-        private long sinceNanos;
-
-        private boolean ended;
-
-        /** The verdict is null once it has room. None comes after its end. */
-        public Turn(long deadlineNanos, Consumer<@Nullable Failure> verdict) {
-            this.deadlineNanos = deadlineNanos;
-            this.verdict = verdict;
-        }
-
-        /** Says whether the ground has done its work. */
-        public void end(boolean finished) {
-            if (!ended && holder != null) {
-                holder.release(this, finished);
-            }
-            ended = true;
-        }
-    }
-
-    private final long least;
-    private final long memoryNanos;
     private final LongSupplier clock;
     private final Executor soon;
     private final Supplier<Failure> overloaded;
-    private final ArrayDeque<Turn> waiting = new ArrayDeque<>(0);
-    private long held;
+    private final ArrayDeque<Waiter> line = new ArrayDeque<>(0);
+    private int held;
 
-    /** What has been finished, fading over {@link #memoryNanos}. */
-    private double earned;
+    private double size = FAIR_STEP;
+    private long targetNanos = TARGET_NANOS;
 
-    /** The longest that a write has lately held its room. It fades at a quarter of the clock's pace. */
-    private long slowestNanos;
+    /** The line's next write goes no sooner. */
+    private long pacedNanos = LONG_AGO;
 
-    /** When it last began to move. The stall of a failure is not counted against a write, so that it refuses none. */
-    private long movingNanos;
+    private long finishedNanos = LONG_AGO;
 
-    private long finishedNanos;
-    private long congestedUntilNanos = Long.MIN_VALUE;
+    /** When it last came out of a stall, and how long the last write has taken since. */
+    private long movingNanos = LONG_AGO;
+
+    private long tookNanos;
+    private long lateNanos = LONG_AGO;
+    private boolean late;
+    private boolean stuck;
     private boolean due;
 
-    public Window(long least, long memoryNanos, LongSupplier clock, Executor soon, Supplier<Failure> overloaded) {
-        this.least = least;
-        this.memoryNanos = memoryNanos;
+    /** Since when the line has been late and moving, and how long it was then. */
+    private long watchedNanos;
+
+    private int watchedLength;
+    private long sheddingUntilNanos = LONG_AGO;
+
+    private int finishedInTick;
+    private int invitations = FEW_INVITATIONS;
+
+    /** {@code overloaded} makes a refusal. */
+    public Window(LongSupplier clock, Executor soon, Supplier<Failure> overloaded) {
         this.clock = clock;
         this.soon = soon;
         this.overloaded = overloaded;
-        this.finishedNanos = clock.getAsLong();
-        this.movingNanos = finishedNanos;
     }
 
-    /** The verdict comes at once if there is room. */
-    public void enter(Turn turn) {
-        long now = clock.getAsLong();
-        turn.sinceNanos = now;
-        if (isTooLate(turn, now)) {
-            turn.verdict.accept(overloaded.get());
-        } else if (waiting.isEmpty() && hasRoom(turn, now)) {
-            grant(turn, now);
-        } else {
-            waiting.add(turn);
-        }
+    /** False if the write must {@link #await} room. Otherwise it must {@link #leave} later. */
+    public boolean tryEnter() {
+        boolean room = line.isEmpty() && hasRoom();
+        held += room ? 1 : 0;
+        return room;
     }
 
-    /** Says that writes come faster than the ground takes them. */
-    public void congest(long nowNanos) {
-        congestedUntilNanos = nowNanos + CONGESTED_NANOS;
+    /** The verdict is null once the write has entered. */
+    public void await(long deadlineNanos, Consumer<@Nullable Failure> verdict) {
+        line.add(new Waiter(clock.getAsLong(), deadlineNanos, verdict));
     }
 
-    public boolean isIdle(long nowNanos) {
-        return held == 0 && waiting.isEmpty() && nowNanos >= congestedUntilNanos;
-    }
-
-    /** To be called on every tick too. */
-    public void proceed() {
-        due = false;
-        long now = clock.getAsLong();
-        for (Turn turn; (turn = waiting.peek()) != null; ) {
-            if (now - turn.sinceNanos > Admission.LATE_NANOS) {
-                congest(now);
-            }
-            if (turn.ended) {
-                waiting.remove();
-            } else if (now >= turn.deadlineNanos) {
-                waiting.remove().verdict.accept(NO_TIME);
-            } else if (isTooLate(turn, now)) {
-                waiting.remove().verdict.accept(overloaded.get());
-            } else if (hasRoom(turn, now)) {
-                grant(waiting.remove(), now);
-            } else {
-                return;
-            }
-        }
-    }
-
-    private boolean hasRoom(Turn turn, long now) {
-        return (held < least || held < least + earned(now)) && (now >= congestedUntilNanos || wouldFinish(turn, now));
-    }
-
-    /** Whether those ahead of it take half of its time at most, at the ground's latest pace. A few may always try that pace. */
-    private boolean wouldFinish(Turn turn, long now) {
-        return held <= least / FEW_OF_LEAST || 2.0 * held * memoryNanos < earned * (double) timeLeft(turn, now);
-    }
-
-    private boolean isTooLate(Turn turn, long now) {
-        return now < congestedUntilNanos && 2 * slowestNanos(now) >= timeLeft(turn, now);
-    }
-
-    /** A ground that is behind answers in bursts, so one gap between those does not count. */
-    private static long timeLeft(Turn turn, long now) {
-        return turn.deadlineNanos - Admission.STANDSTILL_NANOS - now;
-    }
-
-    private void grant(Turn turn, long now) {
-        held++;
-        turn.holder = this;
-        turn.sinceNanos = now;
-        turn.verdict.accept(null);
-    }
-
-    private void release(Turn turn, boolean finished) {
+    public void leave() {
         held--;
-        if (finished) {
-            long now = clock.getAsLong();
-            earned = earned(now) + 1;
-            movingNanos = now - finishedNanos > Admission.STANDSTILL_NANOS ? now : movingNanos;
-            slowestNanos = Math.max(slowestNanos(now), now - Math.max(turn.sinceNanos, movingNanos));
-            finishedNanos = now;
+        proceedSoon();
+    }
+
+    /** A write that has had a place is done. It had room everywhere from {@code enteredNanos} on. */
+    public void done(long enteredNanos, long nowNanos) {
+        tookNanos = nowNanos - Math.max(enteredNanos, movingNanos);
+        double gain = Math.min(2, (double) targetNanos / Math.max(1, nowNanos - enteredNanos));
+        if (gain < 1 || size < 2 * (held + line.size())) {
+            size = Math.max(FAIR_STEP, size + gain - 1 + FAIR_STEP / size);
         }
-        if (!waiting.isEmpty() && !due) {
+    }
+
+    /** Whether a write that could wait, such as an expiry, should come now. It needs no room. Such writes get half of a late queue. */
+    public boolean invite() {
+        return !stuck && invitations-- > 0;
+    }
+
+    public boolean hasLine() {
+        return !line.isEmpty();
+    }
+
+    /** Whether a write has lately waited long, in the queue or in the line. */
+    boolean isLate() {
+        return late;
+    }
+
+    /** Whether the queue holds a write that has waited longer than a failure explains. It is then to be given no more. */
+    boolean isStuck() {
+        return stuck;
+    }
+
+    /** The queue has done its part of so many writes, with or without a place. */
+    public void finished(int writes, long nowNanos) {
+        if (!isMoving(nowNanos) && !line.isEmpty() && nowNanos - movingNanos > LUMPS_NANOS) {
+            movingNanos = nowNanos;
+        }
+        finishedNanos = nowNanos;
+        finishedInTick += writes;
+    }
+
+    /**
+     * @param waitedNanos the age of the oldest write in the queue, or 0
+     * @param idleNanos about what a write takes with none ahead of it
+     * @param explainedNanos the longest wait that a failure explains
+     * @param excused whether a backlog is that of a failure or a move, and so will pass
+     */
+    public void tick(long waitedNanos, long idleNanos, long explainedNanos, boolean excused) {
+        long now = clock.getAsLong();
+        targetNanos = Math.min(MOST_TARGET_NANOS, TARGET_NANOS + 2 * idleNanos);
+        boolean lineIsLate = !line.isEmpty() && now - line.element().sinceNanos > LATE_NANOS;
+        lateNanos = lineIsLate || waitedNanos > LATE_NANOS + idleNanos ? now : lateNanos;
+        late = now - lateNanos < PATIENCE_NANOS;
+        stuck = waitedNanos > explainedNanos;
+        boolean idle = line.isEmpty() && waitedNanos <= LATE_NANOS / 2;
+        invitations = FEW_INVITATIONS + finishedInTick / 2 + (idle ? finishedInTick : 0);
+        finishedInTick = 0;
+        boolean standing = lineIsLate && isMoving(now) && !excused;
+        if (!standing || (now - watchedNanos >= PATIENCE_NANOS && finishedNanos > watchedNanos)) {
+            sheddingUntilNanos = standing && line.size() >= watchedLength ? now + PATIENCE_NANOS : sheddingUntilNanos;
+            watchedNanos = now;
+            watchedLength = line.size();
+        }
+        proceed();
+    }
+
+    private boolean hasRoom() {
+        return held < size + (late ? 0 : BURST);
+    }
+
+    private boolean isMoving(long now) {
+        return now - finishedNanos < STANDSTILL_NANOS;
+    }
+
+    private void proceedSoon() {
+        if (!line.isEmpty() && !due) {
             due = true;
             soon.execute(this::proceed);
         }
     }
 
-    private long slowestNanos(long now) {
-        return Math.max(0, slowestNanos - (now - finishedNanos) / 4);
-    }
-
-    private double earned(long now) {
-        return earned * Math.max(0, 1 - (double) (now - finishedNanos) / memoryNanos);
+    private void proceed() {
+        due = false;
+        long now = clock.getAsLong();
+        for (Waiter next; (next = line.peek()) != null; ) {
+            if (now >= next.deadlineNanos) {
+                line.remove().verdict.accept(NO_TIME);
+            } else if (now < sheddingUntilNanos && now - next.sinceNanos > LATE_NANOS) {
+                sheddingUntilNanos = now + PATIENCE_NANOS;
+                lateNanos = now;
+                line.remove().verdict.accept(overloaded.get());
+            } else if (stuck || (hasRoom() && isMoving(now) && next.deadlineNanos - now < 2 * tookNanos)) {
+                // It would most likely end in doubt.
+                line.remove().verdict.accept(overloaded.get());
+            } else if (hasRoom() && now >= pacedNanos) {
+                held++;
+                pacedNanos = Math.max(pacedNanos, now - TICK_NANOS) + (late ? (long) (tookNanos / size / PACE) : 0);
+                line.remove().verdict.accept(null);
+            } else {
+                return;
+            }
+        }
     }
 }

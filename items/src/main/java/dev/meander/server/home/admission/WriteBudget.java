@@ -70,6 +70,11 @@ public final class WriteBudget {
                 || pendingBytes >= maxPendingBytes;
     }
 
+    /** Whether no more writes are to wait for this window. */
+    public boolean refuses(Window window) {
+        return window.isStuck() || (window.isLate() && isHalfFull());
+    }
+
     public boolean isHalfFull() {
         return 2 * writes > maxWrites || 2 * bytes > maxBytes;
     }

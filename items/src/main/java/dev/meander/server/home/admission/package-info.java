@@ -1,20 +1,28 @@
 /**
- * Decides which writes a server takes when it cannot keep up. It has a queue of writes before the log of each home that
- * it leads, and one before each ground range that those homes write to. All follow one rule ({@code Admission}):
+ * Decides which writes a server takes when it cannot keep up.
+ *
+ * <p><b>The problem.</b> A logged write can no longer be refused. But when writes begin to take long, a server cannot yet tell
+ * an overload, which must refuse some, from a burst or the stall of a failure, which must refuse none.
+ *
+ * <p><b>The invariant.</b> A server has a queue of writes in the log of each home that it leads, and one for each ground range that
+ * those homes write to. Each holds only what it can finish in a short time, its <em>target</em>. All other writes wait unlogged, in the
+ * <em>line</em> of its {@code Window}. So the verdict can wait until the cause is clear, and a slow range holds up only its own writers.
  *
  * <ol>
- *   <li>A queue is <em>late</em> once its oldest write has waited 250 ms.
- *   <li>While nothing in a late queue finishes, a server has probably died. The queue takes every write for as long as
- *       one failure can last ({@code Failover}).
- *   <li>Once the queue moves again, each write that finishes earns credit for new ones, so that the wait settles at 500
- *       ms. A queue that keeps within that time, and has not refused a write lately, needs no credit.
- *   <li>For 8 s after a peer dies or begins to straggle, no queue refuses a write for being late, unless it was
- *       overloaded before. The same holds on a server that loads the ranges of an import.
+ *   <li><b>The window grows with each write that is done within the target, and shrinks with each that is not,</b> by their ratio. A
+ *       small step is added in each round trip, or the server nearest to a ground range would get all of it. A queue that is not late
+ *       also takes a burst.
+ *   <li><b>The target is 300 ms, and more for slow disks.</b> It does not follow the writes' own times: the windows of several
+ *       servers would push each other's up.
+ *   <li><b>A late line refills the window evenly.</b> Writes that go together finish together, and each server on their way would
+ *       idle while the others work.
+ *   <li><b>A late line that moves for 700 ms without getting shorter is an overload.</b> From then on, a write that has
+ *       waited 250 ms is refused. A stalled line does not move, and that of a burst gets shorter.
+ *   <li><b>No overload begins for 8 s after a peer dies or begins to straggle,</b> while the ranges of an import are loaded, or while
+ *       a crowd is being spread. Those backlogs come from elsewhere in waves, and pass.
+ *   <li><b>A queue that holds a write for longer than a failure explains takes none</b> ({@code Failover}).
  * </ol>
  *
- * <p>A prompt queue takes any burst, and a logged write can no longer be refused. So the writes of batches
- * also wait for room in a {@code Window} before they are logged.
- *
- * <p>Late queues may together fill only half of the server's memory for writes ({@code WriteBudget}).
+ * <p>Writes join a line only while half of the server's memory for writes is free ({@code WriteBudget}).
  */
 package dev.meander.server.home.admission;

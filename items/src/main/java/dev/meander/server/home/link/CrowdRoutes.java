@@ -26,8 +26,6 @@ final class CrowdRoutes {
     /** Outlasts a split or a handover, after which a leader takes a moment to measure its rate. */
     private static final long LASTS_NANOS = 1_500_000_000L;
 
-    /** The usual limit of a queue, and the rests on a step's way. It is doubled while a crowd is being given more servers. */
-    private static final long PATIENCE_NANOS = 750_000_000;
     /** After a move, to work off the steps that have waited for it. */
     private static final long SPREADING_NANOS = 4_000_000_000L;
 
@@ -69,14 +67,9 @@ final class CrowdRoutes {
         return rest == null ? 0 : rest.nanos;
     }
 
-    /** For how long steps for this key may wait before any write is refused, if it is in a crowd. Otherwise 0. */
-    long patienceNanos(Key key, long nowNanos) {
-        return restNanos(key) == 0 ? 0 : isSpreading(nowNanos) ? 2 * PATIENCE_NANOS : PATIENCE_NANOS;
-    }
-
-    /** Whether some crowd is being given more servers, so that its backlog will pass. */
-    boolean isSpreading(long nowNanos) {
-        return nowNanos - movingNanos < SPREADING_NANOS;
+    /** Whether the key is in a crowd, and some crowd is being given more servers, so that its backlog will pass. */
+    boolean isSpreading(Key key, long nowNanos) {
+        return nowNanos - movingNanos < SPREADING_NANOS && restNanos(key) > 0;
     }
 
     long restBeforeCombinerNanos(long restNanos) {

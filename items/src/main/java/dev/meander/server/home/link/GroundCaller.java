@@ -18,7 +18,6 @@ import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.Checks;
 import dev.meander.server.ground.StepService;
-import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.range.Replicas;
@@ -101,21 +100,13 @@ public final class GroundCaller {
         this.crowds = new CrowdRoutes(services, replicas);
     }
 
-    Window newWindow(long least, long memoryNanos) {
-        return new Window(
-                least,
-                memoryNanos,
-                services.loop()::nanos,
-                replicas::beforeFlush,
-                () -> Overload.refuse(
-                        services.counters(),
-                        WRITES_GROUND_BEHIND,
-                        "the ground is too far behind to finish the write in time"));
+    void beforeFlush(Runnable task) {
+        replicas.beforeFlush(task);
     }
 
-    /** It counts the writes of batches that the key's range has yet to finish. Null if no range is known. */
-    public @Nullable Window windowOf(Key key) {
-        GroundTarget target = target(key);
+    /** That of the key's range. Null if no range is known. */
+    public @Nullable Window windowOf(@Nullable Key key) {
+        GroundTarget target = key == null ? null : target(key);
         return target == null ? null : target.window;
     }
 
@@ -174,7 +165,7 @@ public final class GroundCaller {
     private void checkRange(Key key, ClusterMap.@Nullable Route route, Consumer<@Nullable Failure> verdict) {
         long now = services.loop().nanos();
         GroundTarget target = existingTarget(route);
-        Failure refusal = target == null ? null : target.admit(now);
+        Failure refusal = target == null ? null : target.admit();
         if (target != null && refusal != null && target.isUnconfirmed(refusal)) {
             route(new Probe(key, now, failure -> verdict.accept(failure == null ? refusal : failure)));
         } else if (refusal != null || heardLately(route, target, now)) {
@@ -255,6 +246,10 @@ public final class GroundCaller {
         return replicas.loadEstimator.isCatchingUp();
     }
 
+    long commitNanos() {
+        return replicas.loadEstimator.commitNanos();
+    }
+
     long explainedNanos() {
         return replicas.loadEstimator.explainedNanos();
     }
@@ -287,10 +282,10 @@ public final class GroundCaller {
         }
     }
 
-    /** See {@link Admission#invite}. */
+    /** See {@link Window#invite}. */
     public boolean invite(Key key) {
         GroundTarget target = existingTarget(services.map().route(key));
-        return target == null || target.invite();
+        return target == null || target.window.invite();
     }
 
     void route(Probe probe) {

@@ -10,7 +10,6 @@ import dev.meander.protocol.StepAnswer;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
-import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller.Step;
 import dev.meander.wire.Failure;
@@ -32,11 +31,6 @@ final class GroundTarget implements GroundLink.Waiter {
     private static final int MAX_REQUEST_BYTES = 256 << 10;
     /** A call that has taken this long by way of a {@link Combiner} is repeated without it, to see who is silent. */
     private static final long COMBINED_PATIENCE_NANOS = 1_000_000_000L;
-
-    /** Of its window: what any range takes at once, and for how long its pace counts. */
-    private static final int LEAST_WRITES = 1024;
-
-    private static final long WINDOW_NANOS = 1_000_000_000L;
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -97,7 +91,6 @@ final class GroundTarget implements GroundLink.Waiter {
     private final GroundLeader leader;
     private final SecondOpinion secondOpinion;
     private final GroundPace pace = new GroundPace();
-    private final Admission admission = new Admission();
     final Window window;
     private final List<Call> calls = new ArrayList<>();
     private List<Step> steps = new ArrayList<>();
@@ -131,7 +124,7 @@ final class GroundTarget implements GroundLink.Waiter {
         this.services = services;
         this.caller = caller;
         this.secondOpinion = new SecondOpinion(services, caller::relaysTo);
-        this.window = caller.newWindow(LEAST_WRITES, WINDOW_NANOS);
+        this.window = new Window(services.loop()::nanos, caller::beforeFlush, this::behind);
         this.id = hint.getRange().getId();
         this.hint = hint;
         this.generation = hint.getRange().getGeneration();
@@ -147,7 +140,7 @@ final class GroundTarget implements GroundLink.Waiter {
                 && probes.isEmpty()
                 && !probing
                 && !leader.isResting()
-                && window.isIdle(services.loop().nanos());
+                && !window.hasLine();
     }
 
     /**
@@ -174,11 +167,12 @@ final class GroundTarget implements GroundLink.Waiter {
 
     /** Why no new write should wait for this range, or null. */
     @Nullable
-    Failure admit(long nowNanos) {
-        if (admission.admit() && !(admission.isLate() && caller.room.isHalfFull())) {
-            return null;
-        }
-        window.congest(nowNanos);
+    Failure admit() {
+        return caller.room.refuses(window) ? behind() : null;
+    }
+
+    private Failure behind() {
+        long nowNanos = services.loop().nanos();
         Failure behind = Overload.refuse(
                 services.counters(), WRITES_GROUND_BEHIND, "range " + id + " is behind with its writes");
         // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
@@ -198,11 +192,6 @@ final class GroundTarget implements GroundLink.Waiter {
         key = step.key();
         steps.add(step);
         flushSoon();
-    }
-
-    /** See {@link Admission#invite}. */
-    boolean invite() {
-        return admission.invite();
     }
 
     void add(Probe probe) {
@@ -227,7 +216,6 @@ final class GroundTarget implements GroundLink.Waiter {
     void tick(long nowNanos) {
         direct |= calls.removeIf(call ->
                 call.combined && nowNanos - call.sentNanos > COMBINED_PATIENCE_NANOS && steps.addAll(call.steps));
-        window.proceed();
         survey();
         if (isDown()) {
             steps.replaceAll(caller.forwarding::lighten);
@@ -270,21 +258,18 @@ final class GroundTarget implements GroundLink.Waiter {
 
     private void survey() {
         steps.removeIf(step -> !step.sender().isWaiting());
-        int length = steps.size() + probes.size();
         long oldest = oldest(steps);
         for (Call call : calls) {
             oldest = Math.min(oldest, oldest(call.steps));
-            length += call.steps.size();
         }
         for (Probe probe : probes) {
             oldest = Math.min(oldest, probe.beganNanos);
         }
         long now = services.loop().nanos();
         long waitedNanos = oldest == Long.MAX_VALUE ? 0 : now - oldest;
-        boolean patient = waitedNanos < caller.crowds.patienceNanos(key, now);
-        admission.setPatient(patient);
-        admission.setCatchingUp(caller.isCatchingUp() || (patient && caller.crowds.isSpreading(now)));
-        admission.observe(length, waitedNanos, caller.explainedNanos());
+        boolean excused = caller.isCatchingUp() || caller.crowds.isSpreading(key, now);
+        long idleNanos = caller.commitNanos() + caller.crowds.restNanos(key);
+        window.tick(waitedNanos, idleNanos, caller.explainedNanos(), excused);
     }
 
     private static long oldest(List<Step> steps) {
@@ -408,11 +393,11 @@ final class GroundTarget implements GroundLink.Waiter {
             caller.crowds.asked(hint.getRange(), 1000L * answer.restMicros(), now);
         }
         answer.hints().forEach(services.map()::learn);
+        window.finished(call.steps.size(), now);
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
             Step step = call.steps.get(i);
             StepReply.Result result = answer.result(i);
-            admission.finished(1, step.beganNanos(), now);
             if (result == StepReply.Result.NOT_HERE) {
                 caller.forwarding.send(step);
             } else if (result == StepReply.Result.FORWARD) {

@@ -10,6 +10,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.index.HomeIndexes;
+import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
@@ -45,8 +46,8 @@ final class HomeLeader {
      * @param granted the layers of its caller's grant; none for any other caller
      * @param deadlineNanos by then it must be answered, or its caller will doubt all its writes
      */
-    record Terms(Set<String> granted, long deadlineNanos, boolean paced) {
-        static final Terms NONE = new Terms(Set.of(), Long.MAX_VALUE, false);
+    record Terms(Set<String> granted, long deadlineNanos) {
+        static final Terms NONE = new Terms(Set.of(), Long.MAX_VALUE);
     }
 
     record Request(ItemName name, Write write, Terms terms, Consumer<WriteResult> reply) {}
@@ -243,11 +244,10 @@ final class HomeLeader {
             List.copyOf(itemWrites.values()).forEach(itemWrite -> itemWrite.refuseIfInspecting(paused));
         }
         List.copyOf(inserts).forEach(insert -> insert.giveUpIfStuck(nowNanos));
-        long stuckNanos = services.map().failover().stuckNanos();
         itemWrites.values().stream()
-                .takeWhile(itemWrite -> nowNanos - itemWrite.createdNanos > stuckNanos)
+                .takeWhile(itemWrite -> nowNanos - itemWrite.createdNanos > Window.PLACE_NANOS)
                 .toList()
-                .forEach(itemWrite -> itemWrite.giveUpIfStuck(nowNanos));
+                .forEach(itemWrite -> itemWrite.tick(nowNanos));
     }
 
     /** Starts to delete items that have expired, until so many such deletes are running. */

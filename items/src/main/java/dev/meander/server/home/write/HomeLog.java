@@ -12,7 +12,7 @@ import dev.meander.protocol.Protocol;
 import dev.meander.protocol.WriteRecord;
 import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.Overload;
-import dev.meander.server.home.admission.Admission;
+import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.HomeState.Decision;
@@ -41,7 +41,7 @@ final class HomeLog {
     private record Entry(int writes, long beganNanos) {}
 
     private final HomeLeader home;
-    private final Admission admission = new Admission();
+    final Window window;
     private final ArrayDeque<Entry> proposed = new ArrayDeque<>();
     private final Leadership leadership;
     /** The versions of the changes that are done, and not yet logged as such. */
@@ -63,14 +63,16 @@ final class HomeLog {
     HomeLog(HomeLeader home, Leadership leadership) {
         this.home = home;
         this.leadership = leadership;
+        this.window = new Window(home.services.loop()::nanos, home.replicas::beforeFlush, this::behind);
     }
 
     /** Why this home takes no further write now, or null. */
     @Nullable
     Failure admit() {
-        if (admission.admit() && !(admission.isLate() && home.ground.room.isHalfFull())) {
-            return null;
-        }
+        return home.ground.room.refuses(window) ? behind() : null;
+    }
+
+    private Failure behind() {
         Failure obstacle = leadership.obstacle();
         return obstacle != null && obstacle.getCode() == Failure.Code.UNAVAILABLE
                 ? obstacle
@@ -78,9 +80,9 @@ final class HomeLog {
                         home.services.counters(), WRITES_HOME_BEHIND, "the item's home is behind with its log");
     }
 
-    /** See {@link Admission#invite}. */
+    /** See {@link Window#invite}. */
     boolean invite() {
-        return leadership.whyPaused() == null && admission.invite();
+        return leadership.whyPaused() == null && window.invite();
     }
 
     void add(ItemWrite itemWrite) {
@@ -158,11 +160,11 @@ final class HomeLog {
     }
 
     void tick(long nowNanos) {
-        admission.setCatchingUp(home.replicas.loadEstimator.isCatchingUp());
-        admission.observe(
-                proposed.stream().mapToInt(Entry::writes).sum(),
+        window.tick(
                 proposed.isEmpty() ? 0 : nowNanos - proposed.element().beganNanos,
-                home.replicas.loadEstimator.explainedNanos());
+                home.replicas.loadEstimator.commitNanos(),
+                home.replicas.loadEstimator.explainedNanos(),
+                home.replicas.loadEstimator.isCatchingUp());
         if (!toRenumber.isEmpty() || nowNanos - proposedNanos > QUIET_NANOS) {
             flush();
         }
@@ -274,7 +276,7 @@ final class HomeLog {
 
     private void logged(List<ItemWrite> again, List<ItemWrite> writes, Decision[] decisions) {
         Entry entry = proposed.remove();
-        admission.finished(entry.writes, entry.beganNanos, home.services.loop().nanos());
+        window.finished(entry.writes, home.services.loop().nanos());
         int next = 0;
         for (ItemWrite itemWrite : again) {
             itemWrite.drive(requireNonNull(decisions[next++].pending(), "a pending change has vanished"));

@@ -20,8 +20,8 @@ import dev.meander.protocol.Wire;
 import dev.meander.protocol.WriteRecord;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.ServerStage;
-import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller;
+import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.Inspector;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState.Decision;
@@ -36,6 +36,8 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +87,11 @@ final class ItemWrite implements GroundCaller.Sender {
     /** The request that waits to hear whether its ground can take it, or for room there, if any. */
     private @Nullable Request checking;
 
-    /** Its part of its ground's {@link Window}. */
-    private Window.@Nullable Turn turn;
+    /** The windows in which it has a place, or has had one if it has {@link #left}. */
+    private final List<Window> entered = new ArrayList<>(3);
+
+    private long enteredNanos;
+    private boolean left;
 
     /** How many such requests have been handed back. Their verdicts still come. */
     private int handedBack;
@@ -286,13 +291,6 @@ final class ItemWrite implements GroundCaller.Sender {
         }
     }
 
-    private void endTurn(boolean finished) {
-        if (turn != null) {
-            turn.end(finished);
-            turn = null;
-        }
-    }
-
     /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
     private void check(long origin) {
         Key to = cell == HomeRow.NOWHERE ? null : name.groundKey(cell);
@@ -309,24 +307,49 @@ final class ItemWrite implements GroundCaller.Sender {
             if (failure == null && home.isCurrent() && Outlines.isMarked(write().getAttributes())) {
                 home.shapes.checkCover(write(), ofCover -> {
                     if (handedBack == earlier) {
-                        goOn(ofCover, () -> awaitRoom(to == null ? from : to));
+                        goOn(ofCover, () -> awaitRoom(to, from));
                     }
                 });
                 return;
             }
-            goOn(failure, () -> awaitRoom(to == null ? from : to));
+            goOn(failure, () -> awaitRoom(to, from));
         });
     }
 
-    private void awaitRoom(@Nullable Key ground) {
-        Window window = ground == null || !terms().paced() ? null : home.ground.windowOf(ground);
-        if (window == null) {
+    private void awaitRoom(@Nullable Key to, @Nullable Key from) {
+        boolean invited = terms().equals(HomeLeader.Terms.NONE);
+        Window full = invited ? null : enter(home.ground.windowOf(to));
+        full = invited || full != null ? full : enter(home.ground.windowOf(from));
+        full = invited || full != null ? full : enter(home.log.window);
+        if (full == null) {
+            enteredNanos = home.services.loop().nanos();
             inspect(row.cell());
         } else {
-            checking = request;
-            turn = new Window.Turn(terms().deadlineNanos(), refusal -> goOn(refusal, () -> inspect(row.cell())));
-            window.enter(turn);
+            await(full, () -> awaitRoom(to, from));
         }
+    }
+
+    /** Gives the window back if it has no room. */
+    private @Nullable Window enter(@Nullable Window window) {
+        if (window == null || entered.contains(window)) {
+            return null;
+        }
+        return window.tryEnter() && entered.add(window) ? null : window;
+    }
+
+    private void await(Window window, Runnable next) {
+        checking = request;
+        int earlier = handedBack;
+        window.await(terms().deadlineNanos(), refusal -> {
+            if (refusal == null && handedBack == earlier && home.isCurrent()) {
+                entered.add(window);
+            } else if (refusal == null) {
+                window.leave();
+            }
+            if (handedBack == earlier) {
+                goOn(refusal, next);
+            }
+        });
     }
 
     /** Its client is about to give up, and would not know that a write which waits unlogged for the ground has had no effect. */
@@ -387,6 +410,10 @@ final class ItemWrite implements GroundCaller.Sender {
 
     void logged(Decision decision) {
         passed(ServerStage.HOME_COMMIT);
+        if (entered.remove(home.log.window)) {
+            home.log.window.done(enteredNanos, waitingNanos);
+            home.log.window.leave();
+        }
         existed = decision.existed();
         if (decision.pending() != null) {
             drive(decision.pending());
@@ -463,7 +490,6 @@ final class ItemWrite implements GroundCaller.Sender {
     @Override
     public void stepped(StepReply.Result result, long floor) {
         Pending current = requireNonNull(pending);
-        endTurn(true);
         switch (result) {
             case ARRIVED -> {
                 current.arrived = true;
@@ -487,6 +513,7 @@ final class ItemWrite implements GroundCaller.Sender {
                     home.overtaken.remove(this);
                 }
                 passed(ServerStage.HOME_STEPS);
+                entered.forEach(window -> window.done(enteredNanos, waitingNanos));
                 home.log.done(current.change.version());
                 WriteResult saved = current.result(existed);
                 finish(
@@ -547,7 +574,17 @@ final class ItemWrite implements GroundCaller.Sender {
         }
     }
 
-    void giveUpIfStuck(long nowNanos) {
+    private void leaveWindows() {
+        if (!left) {
+            left = true;
+            entered.forEach(Window::leave);
+        }
+    }
+
+    void tick(long nowNanos) {
+        if (pending != null && request != null && nowNanos - enteredNanos > Window.PLACE_NANOS) {
+            leaveWindows();
+        }
         if (inspection != null
                 && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
             refuseIfInspecting(Wire.failure(
@@ -562,7 +599,9 @@ final class ItemWrite implements GroundCaller.Sender {
     }
 
     private void answer(WriteResult result) {
-        endTurn(false);
+        leaveWindows();
+        entered.clear();
+        left = false;
         home.receipts.release(reserved);
         reserved = Growth.NONE;
         Request answered = request;

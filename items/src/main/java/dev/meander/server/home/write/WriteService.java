@@ -90,7 +90,7 @@ public final class WriteService {
                 patienceNanos > 0 && patienceNanos < services.map().failover().stallNanos();
         long deadlineNanos =
                 caller.arrivedNanos() + Math.min(hurried ? patienceNanos : Long.MAX_VALUE, replies.dueNanos());
-        var terms = new HomeLeader.Terms(grantedLayers(request, caller), deadlineNanos, request.getPaced());
+        var terms = new HomeLeader.Terms(grantedLayers(request, caller), deadlineNanos);
         Map<Integer, Runnable> handBacks = new LinkedHashMap<>();
         ItemName[] names = new ItemName[request.getWritesCount()];
         Arrays.setAll(names, i -> ItemName.of(request.getWrites(i).getName()));

@@ -22,6 +22,7 @@ public final class SyncMonitor {
     private final Median usual = new Median();
     private boolean timing;
     private long beganNanos;
+    private long recentNanos;
     private int waitedTicks;
     private int lastTicks;
 
@@ -42,7 +43,9 @@ public final class SyncMonitor {
             timing = false;
             lastTicks = waitedTicks;
             waitedTicks = 0;
-            usual.add(loop.nanos() - beganNanos);
+            long nanos = loop.nanos() - beganNanos;
+            usual.add(nanos);
+            recentNanos += (nanos - recentNanos) / 4;
             synced.run();
         };
     }
@@ -56,6 +59,11 @@ public final class SyncMonitor {
                     "the disk has stopped {}: this server hands over the ranges that it leads",
                     waitedTicks >= stuckTicks ? "syncing" : "reading, or writing checkpoints");
         }
+    }
+
+    /** Of the last few syncs, the waits for earlier ones and for the loop included. */
+    public long recentNanos() {
+        return recentNanos;
     }
 
     /** How long a sync usually takes, or how long the present one has, if that is more. */
