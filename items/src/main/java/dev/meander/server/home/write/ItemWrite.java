@@ -88,7 +88,7 @@ final class ItemWrite implements GroundCaller.Sender {
     private @Nullable Request checking;
 
     /** The windows in which it has a place, or has had one if it has {@link #left}. */
-    private final List<Window> entered = new ArrayList<>(3);
+    private final List<Window> places = new ArrayList<>(3);
 
     private long enteredNanos;
     private boolean left;
@@ -331,10 +331,10 @@ final class ItemWrite implements GroundCaller.Sender {
 
     /** Gives the window back if it has no room. */
     private @Nullable Window enter(@Nullable Window window) {
-        if (window == null || entered.contains(window)) {
+        if (window == null || places.contains(window)) {
             return null;
         }
-        return window.tryEnter() && entered.add(window) ? null : window;
+        return window.tryEnter() && places.add(window) ? null : window;
     }
 
     private void await(Window window, Runnable next) {
@@ -342,7 +342,7 @@ final class ItemWrite implements GroundCaller.Sender {
         int earlier = handedBack;
         window.await(terms().deadlineNanos(), refusal -> {
             if (refusal == null && handedBack == earlier && home.isCurrent()) {
-                entered.add(window);
+                places.add(window);
             } else if (refusal == null) {
                 window.leave();
             }
@@ -410,7 +410,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
     void logged(Decision decision) {
         passed(ServerStage.HOME_COMMIT);
-        if (entered.remove(home.log.window)) {
+        if (places.remove(home.log.window)) {
             home.log.window.done(enteredNanos, waitingNanos);
             home.log.window.leave();
         }
@@ -513,7 +513,7 @@ final class ItemWrite implements GroundCaller.Sender {
                     home.overtaken.remove(this);
                 }
                 passed(ServerStage.HOME_STEPS);
-                entered.forEach(window -> window.done(enteredNanos, waitingNanos));
+                places.forEach(window -> window.done(enteredNanos, waitingNanos));
                 home.log.done(current.change.version());
                 WriteResult saved = current.result(existed);
                 finish(
@@ -577,7 +577,7 @@ final class ItemWrite implements GroundCaller.Sender {
     private void leaveWindows() {
         if (!left) {
             left = true;
-            entered.forEach(Window::leave);
+            places.forEach(Window::leave);
         }
     }
 
@@ -600,7 +600,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
     private void answer(WriteResult result) {
         leaveWindows();
-        entered.clear();
+        places.clear();
         left = false;
         home.receipts.release(reserved);
         reserved = Growth.NONE;
