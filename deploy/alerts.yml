@@ -42,6 +42,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Recent times cannot be restored from {{ $labels.reader }}. See its log, and `meander readers`.
+      - alert: MeanderStandbyLags
+        # Until its first copy is whole, a standby's lag is infinite.
+        expr: min without (instance, pod) (meander_mirror_lag_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A promotion of this standby would lose over 30 s of writes. See the log of `meander mirror`.
       - alert: MeanderGatewayCutOff
         expr: meander_cluster_reachable == 0 and ignoring (instance, pod) max without (instance, pod) (meander_cluster_reachable) == 1
         for: 1m

@@ -114,6 +114,14 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 23h, exp_samples: []}
       - {expr: *firing, eval_time: 25h, exp_samples: [{labels: '{alertname="MeanderHasNotices"}', value: 1}]}
+  - name: a standby whose mirror has stopped
+    interval: 1m
+    input_series:
+      - {series: 'meander_cluster_reachable{instance="a"}', values: 1x40}
+      - {series: 'meander_mirror_lag_seconds{instance="a"}', values: 0+60x40}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="MeanderStandbyLags"}', value: 1}]}
   - name: an archive that has stopped
     interval: 1m
     input_series:

@@ -6,6 +6,7 @@ import dev.meander.check.fault.Folders;
 import dev.meander.check.fault.Nemesis;
 import dev.meander.check.fault.Outages;
 import dev.meander.check.fault.Rig;
+import dev.meander.check.fault.Standbys;
 import dev.meander.check.history.Event.Calm;
 import dev.meander.check.history.Promise;
 import dev.meander.check.history.Recorder;
@@ -89,6 +90,12 @@ public final class CheckCommand implements Callable<Integer> {
             description = "Beside the load, take backups and keep an archive, and check what a restore of each gives.")
     private boolean backingUp;
 
+    @Option(
+            names = "--standby",
+            description =
+                    "Beside the load, mirror into one standby after another, and check what each holds once it is promoted.")
+    private boolean mirroring;
+
     @Option(names = "--rate", paramLabel = "N", description = "About this many calls or rows a second. Default: 1000.")
     private int rate = 1000;
 
@@ -137,8 +144,8 @@ public final class CheckCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "faults are injected only into the check's own cluster; give --faults none");
         }
-        if (target.given() && (cold || backingUp)) {
-            throw new IllegalArgumentException("--cold and --backups need the check's own cluster");
+        if (target.given() && (cold || backingUp || mirroring)) {
+            throw new IllegalArgumentException("--cold, --backups and --standby need the check's own cluster");
         }
         if (nodes < 3 || nodes > 30 || seconds < 0 || rate < 1) {
             throw new IllegalArgumentException(
@@ -193,13 +200,17 @@ public final class CheckCommand implements Callable<Integer> {
                     Archive archive = cold && rig != null
                             ? new Archive(clients, world, seed, rig.megabytesBeyondMemory())
                             : null;
-                    Backups backups = backingUp && rig != null ? new Backups(rig, recorder, clients, seed) : null) {
+                    Backups backups = backingUp && rig != null ? new Backups(rig, recorder, clients, seed) : null;
+                    Standbys standbys = mirroring && rig != null ? new Standbys(rig, recorder, clients, seed) : null) {
                 if (archive != null) {
                     archive.start(recorder, 0.2 * rate);
                 }
                 load.start(rate);
                 if (backups != null) {
                     backups.start(!kinds.contains(FaultKind.WRONG_CLOCK) && !kinds.contains(FaultKind.STOPPED_CLOCK));
+                }
+                if (standbys != null) {
+                    standbys.start();
                 }
                 say("The load is running, in layers that begin with check-" + world.run());
                 if (rig == null || kinds.isEmpty()) {

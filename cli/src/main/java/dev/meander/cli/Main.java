@@ -65,6 +65,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BackupCommands.Load.class,
             ArchiveCommand.class,
             ReadersCommand.class,
+            MirrorCommands.Run.class,
+            MirrorCommands.Promote.class,
             StatusCommand.class,
             DrainCommand.class,
             UpgradeCommand.class,

@@ -52,12 +52,13 @@ final class ReadersCommand extends ClientCommand {
 
     static List<String> lines(ClusterStatus status) {
         return status.getReadersList().stream()
-                .map(reader -> "Reader " + reader.getName() + ": "
-                        + (reader.getCompleteUntilMs() == 0
-                                ? "has no whole copy yet"
-                                : seconds(reader.getLagMs()) + " behind")
-                        + ", last heard " + seconds(reader.getSilentMs()) + " ago.")
+                .map(reader -> "Reader " + reader.getName() + ": " + lag(reader) + ", last heard "
+                        + seconds(reader.getSilentMs()) + " ago.")
                 .toList();
+    }
+
+    static String lag(ClusterStatus.Reader copy) {
+        return copy.getCompleteUntilMs() == 0 ? "has no whole copy yet" : seconds(copy.getLagMs()) + " behind";
     }
 
     private static String seconds(long millis) {

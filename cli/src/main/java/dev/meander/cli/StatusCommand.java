@@ -81,6 +81,9 @@ final class StatusCommand extends ClientCommand {
         if (ranges) {
             print(ranges(status).lines());
         }
+        if (status.hasMirror()) {
+            out.print("This cluster is a standby: " + ReadersCommand.lag(status.getMirror()) + ".");
+        }
         if (status.getReadersCount() > 0) {
             print(ReadersCommand.lines(status));
         }

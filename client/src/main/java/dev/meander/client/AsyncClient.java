@@ -23,6 +23,7 @@ import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.FieldLookup;
 import dev.meander.client.internal.read.Get;
 import dev.meander.client.internal.read.IndexCall;
+import dev.meander.client.internal.read.HomeTour;
 import dev.meander.client.internal.read.LayerCount;
 import dev.meander.client.internal.read.ListCursor;
 import dev.meander.client.internal.read.Listing;
@@ -50,6 +51,7 @@ import dev.meander.protocol.Network;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
+import dev.meander.wire.BeginRestore;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -57,9 +59,11 @@ import dev.meander.wire.DrainReply;
 import dev.meander.wire.DrainRequest;
 import dev.meander.wire.LayoutRequest;
 import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
 import dev.meander.wire.NamedReader;
 import dev.meander.wire.StatusRequest;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -422,7 +426,32 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Likewise, but only those of this layer, unless that is empty. */
     public CompletableFuture<Long> beginRestore(long number, String layer) {
-        return call((scope, done) -> new RestoreStart(scope, number, layer, () -> done.accept(number)).start());
+        return fence(BeginRestore.newBuilder().setNumber(number).setLayer(layer).build());
+    }
+
+    /** For {@code meander promote} only: from now on every range refuses the mirror of this number, and takes everybody else's writes. */
+    public CompletableFuture<Long> endMirror(long number) {
+        return fence(BeginRestore.newBuilder().setNumber(number).setEnds(true).build());
+    }
+
+    /** For {@code meander mirror} only: a drop by the mirror of this number. It deletes nothing once another has taken over. */
+    public CompletableFuture<Long> dropAsMirror(String layer, long number) {
+        return call((scope, done) -> new LayerDrop(scope, loops, layer, number, done::accept).start());
+    }
+
+    /** For Meander's own modules. It needs cluster version 5. */
+    public CompletableFuture<HomeSurvey> survey() {
+        LocateRequest question =
+                LocateRequest.newBuilder().setCountItems(true).setSurvey(true).build();
+        return call((scope, done) -> {
+            List<LocateReply> homes = new ArrayList<>();
+            new HomeTour(scope, question, (start, reply) -> homes.add(reply), () -> done.accept(HomeSurvey.of(homes)))
+                    .start();
+        });
+    }
+
+    private CompletableFuture<Long> fence(BeginRestore step) {
+        return call((scope, done) -> new RestoreStart(scope, step, () -> done.accept(step.getNumber())).start());
     }
 
     /** For {@code meander restore} only: drops its layer, unless the {@linkplain Write#restoring restore of this number} has ended and the layer may be a later one's. */

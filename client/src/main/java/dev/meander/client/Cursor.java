@@ -6,6 +6,7 @@ import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Circle;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import java.time.Duration;
@@ -86,7 +87,8 @@ public final class Cursor {
     }
 
     public long version() {
-        return Rows.version(chunk().bytes, headAt);
+        byte[] bytes = chunk().bytes;
+        return KeptVersions.shown(bytes, attributesAt, attributesAt + attributeBytes, Rows.version(bytes, headAt));
     }
 
     public double distanceMeters() {

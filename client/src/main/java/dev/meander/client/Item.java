@@ -6,6 +6,7 @@ import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.geo.Geometry;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.Rows;
 import java.time.Duration;
@@ -71,7 +72,7 @@ public record Item(
                 Rows.lat(row, 0),
                 Rows.lon(row, 0),
                 Outlines.value(row),
-                Rows.version(row, 0),
+                KeptVersions.shown(row, attributes, row.length, Rows.version(row, 0)),
                 Attributes.fields(row, attributes, row.length),
                 Attributes.timeLeft(row, attributes, row.length, nowMillis),
                 Outlines.geometry(row));

@@ -223,6 +223,11 @@ public final class Write {
                 spec.name, spec.delete, spec.lat, spec.lon, spec.value, Condition.RESTORE, number, spec.extras));
     }
 
+    /** For {@code meander mirror} only: a put or delete by the mirror of this number, which keeps the version that it had in the source. */
+    public Write mirrored(long number, long version) {
+        return with(spec.extras.keeping(version)).restoring(number);
+    }
+
     /** Fails with {@code CONFLICT} unless the item exists and meets this too; see {@link Search#where(String)}. */
     public Write where(String condition) {
         return where(Checks.valid(() -> spec.extras.where().and(condition)));

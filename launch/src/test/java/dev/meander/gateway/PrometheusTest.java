@@ -3,6 +3,8 @@ package dev.meander.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.MirrorStep;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -38,6 +40,10 @@ class PrometheusTest {
                     .async()
                     .holdRecords("archive-1", 1, System.currentTimeMillis())
                     .join();
+            // A claim alone closes no range, but gives the cluster the series of a standby.
+            MirrorStep.Builder claim = MirrorStep.newBuilder().setKind(MirrorStep.Kind.CLAIM);
+            claim.getStateBuilder().setClaim(1);
+            rig.client.control(ControlRequest.newBuilder().setMirror(claim).build());
             List<String> names = rig.cluster.names();
             List<String> servers =
                     names.stream().map(rig.cluster::metricsAddress).toList();

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>the name's length (1 byte) | the name | a tag (1) | what the tag calls for, little-endian</pre>
  *
  * An item without fields has no bytes at all. The entry with the empty name, which no field can have, is the item's
- * <em>deadline</em>: when it expires, in milliseconds since 1970.
+ * <em>deadline</em>: when it expires, in milliseconds since 1970. It may also hold a {@linkplain KeptVersions kept version}.
  * The entry named {@code #} is no field either: see {@link Outlines}.
  * Methods that take an offset read the entry that starts there.
  */
@@ -54,7 +54,7 @@ public final class Attributes {
     private static final int LONG = 5;
 
     /** Plus the text's length. */
-    private static final int TEXT = 32;
+    static final int TEXT = 32;
 
     private static final VarHandle SHORTS =
             MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
@@ -133,12 +133,14 @@ public final class Attributes {
         return deadline == 0 ? null : Duration.ofMillis(Math.max(1, deadline - nowMillis));
     }
 
-    /** For attributes that have none. */
+    /** For attributes that have none, though they may have a kept version. */
     public static ByteString withDeadline(ByteString attributes, long millis) {
-        byte[] bytes = new byte[2 + Double.BYTES + attributes.size()];
-        bytes[1] = DOUBLE;
+        boolean keeps = hasDeadline(attributes);
+        ByteString rest = keeps ? attributes.substring(2) : attributes;
+        byte[] bytes = new byte[2 + Double.BYTES + rest.size()];
+        bytes[1] = (byte) (keeps ? TEXT + Double.BYTES + Long.BYTES : DOUBLE);
         DOUBLES.set(bytes, 2, (double) millis);
-        attributes.copyTo(bytes, 2 + Double.BYTES);
+        rest.copyTo(bytes, 2 + Double.BYTES);
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 

@@ -207,10 +207,10 @@ public final class ChangeRecord {
                 .with(cell(), origin(), 0);
     }
 
-    /** Of a patch or a check: the row's attributes, merged with its own. */
+    /** Of a patch or a check: the row's attributes, merged with its own. No kept version is among them. */
     public byte[] attributesOver(byte[] row) {
         return Attributes.merge(
-                Arrays.copyOfRange(row, Rows.attributesAt(row), row.length),
+                KeptVersions.remove(Arrays.copyOfRange(row, Rows.attributesAt(row), row.length)),
                 Arrays.copyOfRange(bytes, attributesAt(), end));
     }
 

@@ -86,7 +86,7 @@ public final class HistoryRecord {
                 time,
                 step.version(),
                 name.groundKey(cell),
-                Double.doubleToRawLongBits(step.lat()),
+                step.isDeletion() ? KeptVersions.of(step.attributes()) : Double.doubleToRawLongBits(step.lat()),
                 step.isDeletion() ? wallMicros : Double.doubleToRawLongBits(step.lon()),
                 name.bytes(),
                 withoutValue(row));
@@ -171,6 +171,19 @@ public final class HistoryRecord {
     /** Of the change. An old row has its own. */
     public long version() {
         return number(VERSION_AT);
+    }
+
+    /** The change's {@linkplain KeptVersions kept version}, if it has one, and otherwise its own. */
+    public long shownVersion() {
+        if (kind() == Kind.PUT) {
+            int row = rowAt();
+            int attributes = row + Rows.headBytes(bytes, row) + Rows.valueBytes(bytes, row);
+            return KeptVersions.shown(bytes, attributes, at + length(), version());
+        }
+        if (kind() == Kind.DELETE && number(DETAILS_AT) != 0) {
+            return number(DETAILS_AT);
+        }
+        return version();
     }
 
     public Key key() {

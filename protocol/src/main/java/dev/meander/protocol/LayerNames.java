@@ -9,6 +9,9 @@ public final class LayerNames {
     /** Holds the progress of an unfinished restore. Dropping it ends the restore. */
     public static final String RESTORE = "meander-restore";
 
+    /** As the layer of a restore: it is a mirror's, which closes all layers to the writes of others. */
+    public static final String MIRROR = RESTORE;
+
     /** The {@code Failure.cause} of a write whose layer is being dropped. With the code {@code NOT_SENT}, it is to be sent again. */
     public static final String CLOSED = "layer_closed";
 

@@ -142,14 +142,16 @@ public final class WriteRecord {
 
     private static ChangeRecord changeOf(Write write, ItemName name, long cell) {
         int flags = write.getBackground() ? ChangeRecord.BACKGROUND : 0;
+        ByteString attributes =
+                KeptVersions.add(write.getDelete() ? ByteString.EMPTY : write.getAttributes(), write.getKeptVersion());
         if (write.getDelete()) {
-            return ChangeRecord.of(flags | ChangeRecord.DELETED, name, 0, 0, 0, ByteString.EMPTY, ByteString.EMPTY);
+            return ChangeRecord.of(flags | ChangeRecord.DELETED, name, 0, 0, 0, ByteString.EMPTY, attributes);
         }
         flags |= ChangeRecord.ARRIVES
                 | (write.hasPatch() ? ChangeRecord.PATCH : 0)
                 | (write.getPatch().getKeepPosition() ? ChangeRecord.KEEPS_POSITION : 0)
                 | (write.getPatch().getKeepValue() ? ChangeRecord.KEEPS_VALUE : 0);
-        return ChangeRecord.of(flags, name, write.getLat(), write.getLon(), 0, write.getValue(), write.getAttributes())
+        return ChangeRecord.of(flags, name, write.getLat(), write.getLon(), 0, write.getValue(), attributes)
                 .with(cell, 0, 0);
     }
 

@@ -92,7 +92,7 @@ final class Authorization {
             case STATUS -> Access.READ;
             case LAYOUT -> Access.WRITE;
             case READER -> request.getReader().getRemove() ? Access.WRITE : Access.READ;
-            case DRAIN, UPGRADE, ACCESS -> Access.ADMIN;
+            case DRAIN, UPGRADE, MIRROR, ACCESS -> Access.ADMIN;
             default -> Access.PEER;
         };
     }
@@ -148,6 +148,9 @@ final class Authorization {
         boolean countsOne = !request.getCountLayer().isEmpty();
         boolean lists = request.getCountLayers() || !(byName || countsOne || request.getCountItems());
         List<String> layers = new ArrayList<>(request.getOnlyLayersList());
+        if (request.getSurvey()) {
+            return caller.mayNot("survey the cluster");
+        }
         if (lists && layers.isEmpty()) {
             return caller.whyNot(Right.READ, layers);
         }

@@ -10,6 +10,7 @@ import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.VersionClock;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
@@ -24,6 +25,7 @@ import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Hardware;
+import dev.meander.wire.MirrorState;
 import dev.meander.wire.NamedReader;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeLoad;
@@ -302,6 +304,16 @@ final class NodeHost implements Host {
     @Override
     public ExpectedImport expectedImport() {
         return controlState().map(ControlState::expected).orElse(ExpectedImport.getDefaultInstance());
+    }
+
+    @Override
+    public MirrorState mirror() {
+        return controlState().map(ControlState::mirror).orElse(MirrorState.getDefaultInstance());
+    }
+
+    @Override
+    public VersionClock versionClock() {
+        return services.clock();
     }
 
     @Override

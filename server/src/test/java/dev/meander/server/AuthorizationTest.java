@@ -38,6 +38,8 @@ class AuthorizationTest {
             control { layout {} }    | WRITE
             control { drain {} }     | ADMIN
             control { access {} }    | ADMIN
+            control { mirror {} }    | ADMIN
+            locate { survey: true count_items: true } | READ
             recovery {}              | ADMIN
             control { join {} }      | PEER
             control { report {} }    | PEER

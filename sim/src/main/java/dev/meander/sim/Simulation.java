@@ -19,6 +19,7 @@ import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.RoutingCheck;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.cluster.SnapshotDrill;
+import dev.meander.sim.cluster.StandbyDrill;
 import dev.meander.sim.load.Workload;
 import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.Violation;
@@ -48,6 +49,9 @@ public final class Simulation {
 
     /** One run in so many has an archive. None of them mixes two builds. */
     private static final int ONE_ARCHIVED_IN = 12;
+
+    /** One run in so many has a standby. Likewise. */
+    private static final int ONE_MIRRORED_IN = 12;
 
     /** One run in so many has request keys. None of them mixes two builds. */
     private static final int ONE_KEYED_IN = 4;
@@ -99,6 +103,7 @@ public final class Simulation {
                             seed % ONE_FOLLOWED_IN == 1,
                             seed % ONE_KEYED_IN == 2,
                             seed % ONE_ARCHIVED_IN == 5,
+                            seed % ONE_MIRRORED_IN == 11,
                             seed >= FIRST_FILTERING && seed < FIRST_SHAPING,
                             seed >= FIRST_SHAPING && (seed < FIRST_INDEXING || seed % 4 == 3),
                             seed >= FIRST_RANKING,
@@ -122,6 +127,7 @@ public final class Simulation {
             boolean followed,
             boolean keyed,
             boolean archived,
+            boolean mirrored,
             boolean filtering,
             boolean shaping,
             boolean ranking,
@@ -193,6 +199,7 @@ public final class Simulation {
         if (archived) {
             feeds.startArchive(profile.durationNanos() / 2);
         }
+        StandbyDrill standby = mirrored ? new StandbyDrill(cluster, workload, profile.longestFaultNanos()) : null;
         meddler.start();
         for (long end = world.now() + profile.durationNanos(); world.now() < end; ) {
             world.runFor(world.random().nextLong(2 * profile.faultGapNanos()));
@@ -202,12 +209,20 @@ public final class Simulation {
             if (rollout != null) {
                 rollout.step();
             }
+            if (standby != null) {
+                standby.step();
+            }
             if (disastrous) {
                 disaster.takeCopies();
             }
             if (frayed && world.chance(0.3)) {
                 nemesis.inject(Fault.FRAYED_LINKS);
             }
+        }
+        if (standby != null && world.chance(0.5)) {
+            standby.finish(false);
+        } else if (standby != null) {
+            feeds.alsoAtTheEnd(() -> standby.finish(true));
         }
         SnapshotDrill drill = new SnapshotDrill(cluster);
         if (drilling && !calm && !disastrous) {

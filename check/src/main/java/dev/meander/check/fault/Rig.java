@@ -37,6 +37,7 @@ public final class Rig implements AutoCloseable {
     /** How far the proxies' ports are above the cluster's. */
     private static final int PROXY_PORTS = 100;
 
+    private static final int STANDBY_PORTS = 185;
     private static final int SPARE_PORTS = 190;
     private static final int STRAY_PORTS = 195;
 
@@ -168,18 +169,27 @@ public final class Rig implements AutoCloseable {
         return spare;
     }
 
+    /** Likewise, but only while this runs. */
+    void withStandby(Consumer<LocalCluster> action) {
+        runOther(createOther("standby", STANDBY_PORTS), action);
+    }
+
     /** While this runs, an empty cluster of one server has the address of a server that is down. */
     void withStrayAt(String server, Consumer<LocalCluster> action) {
         LocalCluster stray = createOther("stray", STRAY_PORTS);
         String name = stray.names().getFirst();
         stray.advertise(name, cluster.addresses().get(cluster.names().indexOf(server)));
         switchboard.divert(server, stray.listenAddress(name));
-        stray.start();
-        action.accept(stray);
-        stray.kill();
-        clusters.remove(stray);
-        Folders.delete(stray.dir());
+        runOther(stray, action);
         switchboard.divert(server, cluster.listenAddress(server));
+    }
+
+    private void runOther(LocalCluster other, Consumer<LocalCluster> action) {
+        other.start();
+        action.accept(other);
+        other.kill();
+        clusters.remove(other);
+        Folders.delete(other.dir());
     }
 
     private LocalCluster createOther(String folder, int ports) {

@@ -39,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -176,10 +177,20 @@ public final class Clients implements AutoCloseable {
 
     /** Records all that a restored cluster holds, as what a backup read from start to end. */
     public void readRestored(MeanderClient restored, long start, long end) {
+        readOther(restored, start, end, Copy::restored);
+    }
+
+    /** Likewise for a promoted standby, whose items have kept their versions. */
+    public void readPromoted(MeanderClient promoted, long start, long end) {
+        readOther(promoted, start, end, copy -> copy);
+        recorder.expect(Promise.DURABLE, "a promoted standby was read", true, "");
+    }
+
+    private void readOther(MeanderClient other, long start, long end, UnaryOperator<Copy> judged) {
         Query query = Query.everything(Kind.BACKUP, List.of());
-        int[] copies = new JavaDoor(restored, Duration.ZERO)
+        int[] copies = new JavaDoor(other, Duration.ZERO)
                 .read(query).rows().stream()
-                        .mapToInt(row -> recorder.number(row.copy().restored()))
+                        .mapToInt(row -> recorder.number(judged.apply(row.copy())))
                         .toArray();
         recorder.add(new Read(query, new Call(Role.LOAD, false, start, end, 0, Event.OK, ""), copies, 0, 0, null));
     }

@@ -11,6 +11,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -77,7 +78,13 @@ final class Insert {
         ByteBuffer packed = ByteBuffer.allocate(bytes);
         for (Item item : items) {
             WriteSpec write = item.write;
-            PackedItems.put(packed, write.name, write.lat, write.lon, write.extras.attributes(), write.value);
+            PackedItems.put(
+                    packed,
+                    write.name,
+                    write.lat,
+                    write.lon,
+                    KeptVersions.add(write.extras.attributes(), write.extras.keptVersion()),
+                    write.value);
         }
         List<ItemName> names = items.stream().map(item -> item.write.name).toList();
         WriteSpec first = items.get(0).write;

@@ -79,6 +79,7 @@ final class Controller {
         writable.tick();
         access.tick();
         readers.tick();
+        MirrorKeeper.raiseClock(host);
         planning.tick();
     }
 
@@ -94,6 +95,7 @@ final class Controller {
             case UPGRADE -> reply.accept(upgrade.answer());
             case ACCESS -> access.answer(request.getAccess(), reply);
             case READER -> readers.answer(request.getReader(), reply);
+            case MIRROR -> MirrorKeeper.answer(host, request.getMirror(), reply);
             case LAYOUT -> layout(request.getLayout(), reply);
             case TIMELINE -> timelines(request.getTimeline(), reply);
             case ORDERS, BODY_NOT_SET ->

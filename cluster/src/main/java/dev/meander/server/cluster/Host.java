@@ -6,6 +6,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
+import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.AccessTable;
@@ -13,6 +14,7 @@ import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Hardware;
+import dev.meander.wire.MirrorState;
 import dev.meander.wire.NamedReader;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeHint;
@@ -124,6 +126,11 @@ public interface Host {
 
     /** Replicated like the roster. */
     Collection<NamedReader> readers();
+
+    /** Replicated like the roster. */
+    MirrorState mirror();
+
+    VersionClock versionClock();
 
     /** Has this server keep its history after these times. */
     void holdHistory(List<Long> readerTimes);

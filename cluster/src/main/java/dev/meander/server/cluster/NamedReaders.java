@@ -24,7 +24,7 @@ final class NamedReaders {
     /** Until then every layer stays recorded for it, which costs each write some work. */
     private static final Duration FORGOTTEN_AFTER = Duration.ofDays(7);
 
-    private static final Duration NOTICED_AFTER = Duration.ofMinutes(1);
+    static final Duration NOTICED_AFTER = Duration.ofMinutes(1);
 
     private final Host host;
     private boolean forgetting;
@@ -87,9 +87,10 @@ final class NamedReaders {
     }
 
     static ClusterStatus.Builder describe(Host host, ClusterStatus.Builder status) {
+        MirrorKeeper.describe(host, status);
         for (NamedReader reader : host.readers()) {
             long until = reader.getCompleteUntilMs();
-            long lag = until == 0 ? 0 : Math.max(0, host.loop().wallMicros() / 1000 - until);
+            long lag = lagMillis(host, until);
             long silent = silentMillis(host, reader);
             status.addReadersBuilder()
                     .setName(reader.getName())
@@ -103,9 +104,10 @@ final class NamedReaders {
                         "Start it again. If it is no longer wanted, run `meander readers --remove " + reader.getName()
                                 + "`."));
             } else if (lag > NOTICED_AFTER.toMillis()) {
-                status.addNotices(Problems.problem(
-                        "The reader " + reader.getName() + " is " + lag / 1000 + " s behind.",
-                        "If that does not shrink, see its log, and give it a faster disk or more shares."));
+                status.addNotices(
+                        Problems.problem(
+                                "The reader " + reader.getName() + " is " + lag / 1000 + " s behind.",
+                                "If that does not shrink, see its log, and give it a faster disk or link, or an archive more shares."));
             }
         }
         return status;
@@ -113,5 +115,9 @@ final class NamedReaders {
 
     private static long silentMillis(Host host, NamedReader reader) {
         return Math.max(0, host.clusterTime().millis() - reader.getHeardMs());
+    }
+
+    static long lagMillis(Host host, long until) {
+        return until == 0 ? 0 : Math.max(0, host.loop().wallMicros() / 1000 - until);
     }
 }

@@ -9,6 +9,7 @@ import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.ExpectedImport;
+import dev.meander.wire.MirrorState;
 import dev.meander.wire.NamedReader;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Server;
@@ -30,6 +31,7 @@ public final class ControlState implements RangeState {
     private ClockLead clockLead;
     private Lineage lineage;
     private AccessTable access;
+    private MirrorState mirror;
     private final Map<String, NamedReader> readers = new TreeMap<>();
 
     public ControlState(RangeMeta meta, ClusterMap map) {
@@ -37,6 +39,7 @@ public final class ControlState implements RangeState {
         expected = meta.getExpected();
         clockLead = meta.getClockLead();
         access = meta.getAccess();
+        mirror = meta.getMirror();
         lineage = new Lineage(meta.getTimelinesList());
         meta.getReadersList().forEach(reader -> readers.put(reader.getName(), reader));
         meta.getRosterList().forEach(this::put);
@@ -62,6 +65,10 @@ public final class ControlState implements RangeState {
         return readers.values();
     }
 
+    public MirrorState mirror() {
+        return mirror;
+    }
+
     public Lineage lineage() {
         return lineage;
     }
@@ -75,6 +82,8 @@ public final class ControlState implements RangeState {
         } else if (command.hasReader()) {
             NamedReader reader = command.getReader();
             readers.compute(reader.getName(), (_, _) -> reader.getRemove() ? null : reader);
+        } else if (command.hasMirror()) {
+            mirror = MirrorSteps.after(mirror, command.getMirror());
         } else if (command.hasTimeline()) {
             lineage = lineage.reaching(command.getTimeline());
         } else if (!command.hasExpect()) {
@@ -108,6 +117,9 @@ public final class ControlState implements RangeState {
                 .setExpected(expected)
                 .addAllReaders(readers.values())
                 .addAllTimelines(lineage.timelines());
+        if (!mirror.equals(MirrorState.getDefaultInstance())) {
+            meta.setMirror(mirror);
+        }
         if (access.getId() != 0) {
             meta.setAccess(access);
         }

@@ -127,10 +127,14 @@ public final class Metrics {
     private static void addReaders(List<MetricSnapshot> all, ClusterStatus status) {
         Family<ClusterStatus.Reader> readers =
                 new Family<>("reader", status.getReadersList(), reader -> Labels.of("reader", reader.getName()));
-        all.add(readers.gauge(
-                "lag_seconds",
-                "Since the last time that it has whole; infinite while it has none",
-                reader -> reader.getCompleteUntilMs() == 0 ? Double.POSITIVE_INFINITY : reader.getLagMs() / 1e3));
+        Family<ClusterStatus.Reader> mirror =
+                new Family<>("mirror", status.hasMirror() ? List.of(status.getMirror()) : List.of(), _ -> Labels.EMPTY);
+        for (Family<ClusterStatus.Reader> copies : List.of(readers, mirror)) {
+            all.add(copies.gauge(
+                    "lag_seconds",
+                    "Since the last time that it has whole; infinite while it has none",
+                    copy -> copy.getCompleteUntilMs() == 0 ? Double.POSITIVE_INFINITY : copy.getLagMs() / 1e3));
+        }
         all.add(readers.gauge(
                 "silent_seconds", "Since the cluster last heard from it", reader -> reader.getSilentMs() / 1e3));
     }

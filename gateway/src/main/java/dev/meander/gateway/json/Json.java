@@ -142,6 +142,10 @@ public final class Json {
                     .writeStringProperty("cluster_id", Long.toHexString(status.getCluster()))
                     .writeNumberProperty("cluster_version", status.getClusterVersion());
             objects(json, "readers", status.getReadersList(), reader -> reader(json, reader));
+            if (status.hasMirror()) {
+                lag(json.writeObjectPropertyStart("mirror"), status.getMirror());
+                json.writeEndObject();
+            }
             objects(json, "problems", status.getProblemsList(), problem -> problem(json, problem));
             objects(json, "notices", status.getNoticesList(), notice -> problem(json, notice));
         });
@@ -248,7 +252,11 @@ public final class Json {
     }
 
     private static void reader(JsonGenerator json, ClusterStatus.Reader reader) {
-        json.writeStringProperty("name", reader.getName());
+        lag(json.writeStringProperty("name", reader.getName()), reader);
+        json.writeNumberProperty("silent_s", reader.getSilentMs() / 1e3);
+    }
+
+    private static void lag(JsonGenerator json, ClusterStatus.Reader reader) {
         if (reader.getCompleteUntilMs() == 0) {
             json.writeNullProperty("complete_until").writeNullProperty("lag_s");
         } else {
@@ -257,7 +265,6 @@ public final class Json {
                             Instant.ofEpochMilli(reader.getCompleteUntilMs()).toString())
                     .writeNumberProperty("lag_s", reader.getLagMs() / 1e3);
         }
-        json.writeNumberProperty("silent_s", reader.getSilentMs() / 1e3);
     }
 
     private static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {

@@ -50,7 +50,7 @@ final class DropRun {
             "the drop waited, and would now delete later writes of another connection; send it again if you still want it");
 
     private final Services services;
-    private final LayerHome home;
+    private LayerHome home;
     private final Span ownKeys;
     private final Rounds rounds;
     private final List<Runnable> watchers = new ArrayList<>();
@@ -96,7 +96,7 @@ final class DropRun {
 
     static DropRun begin(OwnerCalls calls, LayerHome home, Drop drop, long fence) {
         DropRun run = new DropRun(calls, home);
-        run.want(drop, fence);
+        run.want(home, drop, fence);
         if (run.services.clock().now() <= fence) {
             run.promptUntilNanos =
                     run.wantedNanos + run.services.map().failover().electionNanos();
@@ -121,11 +121,13 @@ final class DropRun {
     }
 
     /** A caller waits for this drop to begin. If none has yet, the last that was asked for will. */
-    void want(Drop drop, long itsFence) {
+    void want(LayerHome asked, Drop drop, long itsFence) {
         wantedNanos = services.loop().nanos();
         if (!hasBegun()) {
             own = Cut.newBuilder().setDrop(drop).build();
             fence = itsFence;
+            // It has the number of the mirror that asks, and an earlier one's would be refused for good.
+            home = asked;
         }
     }
 

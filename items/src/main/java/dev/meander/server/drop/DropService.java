@@ -123,7 +123,13 @@ public final class DropService {
                     Message.newBuilder().setFailure(replica == null ? replicas.notHere(key) : replica.notLeader()));
             return;
         }
-        LayerHome home = new LayerHome(services, replicas.rollback, replica, leader, layer);
+        LayerHome home = new LayerHome(
+                services,
+                replicas.rollback,
+                replica,
+                leader,
+                layer,
+                request.getDrop().getRestore());
         if (request.hasPolicy()) {
             new PolicyCall(home, request.getPolicy(), reply).serve();
             return;
@@ -159,7 +165,7 @@ public final class DropService {
                 String layer = cut.getDrop().getLayer();
                 Key ownKey = LayerNames.homeKey(layer);
                 if (cut.getRun() != 0 && replica.span().contains(ownKey)) {
-                    resume(new LayerHome(services, replicas.rollback, replica, leader, layer), cut);
+                    resume(new LayerHome(services, replicas.rollback, replica, leader, layer, 0), cut);
                 } else if (remind && cut.getRun() != 0) {
                     clearIfOver(replica.span().start(), cut);
                 } else if (remind) {
@@ -211,7 +217,7 @@ public final class DropService {
     private final class Call {
         final LayerHome home;
         final Drop drop;
-        final long restore;
+
         final long fence;
         final Consumer<Message.Builder> reply;
         final long reportNanos = services.loop().nanos() + REPORT_NANOS;
@@ -220,14 +226,14 @@ public final class DropService {
             this.home = home;
             this.drop = request.toBuilder().clearRestore().clearFence().build();
             this.fence = request.getFence();
-            this.restore = request.getRestore();
+
             this.reply = reply;
         }
 
         void serve() {
             if (!home.isCurrent()) {
                 fail(home.replica().notLeader());
-            } else if (home.comesAfterRestore(drop, restore)) {
+            } else if (home.comesAfterRestore(drop)) {
                 awaitRestoresEnd();
             } else if (drop.getStamp() == 0) {
                 name();
@@ -278,7 +284,7 @@ public final class DropService {
             } else if (!given.contains(drop)) {
                 answer(DropReply.newBuilder().setDrop(restamped()));
             } else if (run != null) {
-                run.want(drop, fence);
+                run.want(home, drop, fence);
                 await(run);
             } else {
                 runs.values().removeIf(DropRun::hasEnded);

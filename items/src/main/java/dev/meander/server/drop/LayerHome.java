@@ -23,8 +23,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The home that owns a layer's key, for one term of this server's lead. Its log puts the layer's drops in order. */
-record LayerHome(Services services, RollbackDetector rollback, Replica replica, Leadership leader, String layer) {
+/** The home that owns a layer's key, for one term of this server's lead. Its log puts the layer's drops in order. {@code restore} is the number that the caller has given, or 0. */
+record LayerHome(
+        Services services, RollbackDetector rollback, Replica replica, Leadership leader, String layer, long restore) {
     /** False also while a recovery holds it. */
     @SuppressWarnings("ReferenceEquality") // the very same term
     boolean isCurrent() {
@@ -85,11 +86,11 @@ record LayerHome(Services services, RollbackDetector rollback, Replica replica, 
     @Nullable
     Failure whyPaused() {
         Failure barrier = Barriers.whyPaused(replica.descriptor());
-        return barrier != null ? barrier : RestoreFence.whyNoDrop(layer, state());
+        return barrier != null ? barrier : RestoreFence.whyNoDrop(layer, restore, state());
     }
 
     /** Whether another drop has ended that restore, so that this one would end a later. */
-    boolean comesAfterRestore(Drop drop, long restore) {
+    boolean comesAfterRestore(Drop drop) {
         return restore != 0 && restore <= state().meta().getRestoreEnded() && cuts().named(drop) == null;
     }
 

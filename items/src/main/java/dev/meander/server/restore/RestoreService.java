@@ -38,7 +38,7 @@ public record RestoreService(Services services, Replicas replicas) {
         Consumer<@Nullable Object> complete = refusal -> {
             if (refusal != null) {
                 refuse.accept((Failure) refusal);
-            } else if (isDropping(replica, request.getLayer())) {
+            } else if (!request.getEnds() && isDropping(replica, request.getLayer())) {
                 refuse.accept(Wire.failure(Failure.Code.UNAVAILABLE, "a restore waits for the drop that is under way"));
             } else if (replica.span().contains(key)) {
                 // Parts that have split off since have the entry too, and a range that has been absorbed takes it on.
@@ -51,7 +51,11 @@ public record RestoreService(Services services, Replicas replicas) {
         };
         Command command = Command.newBuilder()
                 .setRestore(
-                        RestoreStep.newBuilder().setBegun(request.getNumber()).setLayer(request.getLayer()))
+                        request.getEnds()
+                                ? RestoreStep.newBuilder().setEnded(request.getNumber())
+                                : RestoreStep.newBuilder()
+                                        .setBegun(request.getNumber())
+                                        .setLayer(request.getLayer()))
                 .build();
         if (leader == null || obstacle != null || !leader.propose(command, complete, lost)) {
             lost.run();
@@ -63,6 +67,7 @@ public record RestoreService(Services services, Replicas replicas) {
         return replica.state().meta().getCutsList().stream()
                 .anyMatch(cut -> cut.getCleared() == 0
                         && (onlyLayer.isEmpty()
+                                || onlyLayer.equals(LayerNames.MIRROR)
                                 || onlyLayer.equals(cut.getDrop().getLayer()))
                         && !cut.getDrop().getLayer().equals(LayerNames.RESTORE));
     }
@@ -71,11 +76,11 @@ public record RestoreService(Services services, Replicas replicas) {
         if (!Span.GROUND.contains(key) && !Span.HOMES.contains(key)) {
             return Wire.failure(Failure.Code.INVALID, "a restore begins on the ground and in the homes");
         }
-        if (Utf8.encodedLength(request.getLayer()) > ItemName.MAX_LAYER_BYTES
-                || request.getLayer().equals(LayerNames.RESTORE)) {
+        if (Utf8.encodedLength(request.getLayer()) > ItemName.MAX_LAYER_BYTES) {
             return Wire.failure(Failure.Code.INVALID, "no restore can be of this layer");
         }
-        if (!request.getLayer().isEmpty() && services.version().current() < Protocol.SINCE_0_7) {
+        if ((request.getEnds() || !request.getLayer().isEmpty())
+                && services.version().current() < Protocol.SINCE_0_7) {
             return Wire.failure(
                     Failure.Code.INVALID, "the restore of one layer needs cluster version 5; run `meander upgrade`");
         }

@@ -41,6 +41,7 @@ public final class Feeds {
     private final List<Watcher> watchers = new ArrayList<>();
 
     private @Nullable Archivist archive;
+    private Runnable other = () -> {};
     private List<List<Clause>> conditions =
             List.of(List.of(), List.of(new Clause("n", ">", 1.0)), List.of(new Clause("s", Clause.IS_NULL, "")));
 
@@ -112,6 +113,11 @@ public final class Feeds {
         conditions = filters.map(List::of).toList();
     }
 
+    /** Has another reader of the changes catch up and be judged, along with these. */
+    public void alsoAtTheEnd(Runnable finish) {
+        other = finish;
+    }
+
     public void stop() {
         followers.forEach(Follower::stop);
         watchers.forEach(Watcher::stop);
@@ -119,6 +125,7 @@ public final class Feeds {
 
     /** Each must get the rest of its changes, and those must leave the items that an export gives. */
     public void finish() {
+        other.run();
         if (archive != null) {
             archive.catchUp();
             archive.kill();

@@ -74,7 +74,7 @@ public final class Archiver implements StreamReader.Sink {
     }
 
     @Override
-    public void take(Batch batch) {
+    public void take(Batch batch, Runnable saved) {
         RecordPage page = batch.page();
         if (catalog.cluster() != 0 && catalog.cluster() != page.cluster()) {
             throw new IllegalArgumentException("the archive is of another cluster. Name a new or empty folder");
@@ -108,6 +108,7 @@ public final class Archiver implements StreamReader.Sink {
             calls.note("Base " + base.number() + " is whole, with " + base.items() + " items.");
         }
         advanceBase();
+        saved.run();
     }
 
     @Override

@@ -28,6 +28,17 @@ public final class PatientCalls {
         return ended;
     }
 
+    /** For a part of the job that can be ended by itself. It ends with the whole, and its failure is the whole's. */
+    public PatientCalls part() {
+        PatientCalls part = new PatientCalls(loop, notes);
+        var _ = ended.whenComplete((_, _) -> part.ended.complete(null));
+        var _ = part.ended.exceptionally(failure -> {
+            ended.completeExceptionally(failure);
+            return null;
+        });
+        return part;
+    }
+
     public void note(String text) {
         notes.accept(text);
     }

@@ -22,8 +22,8 @@ public final class StreamReader {
 
     /** Where a stream goes. Called on the loop. */
     public interface Sink {
-        /** Returns once the batch and its cursor would outlast a crash. */
-        void take(Batch batch);
+        /** Says when the batch and its cursor would outlast a crash. It is told nothing else until then. */
+        void take(Batch batch, Runnable saved);
 
         /** The chain has ended, and the next batch is the start of another, from the present. */
         void gap(String cause);
@@ -47,6 +47,10 @@ public final class StreamReader {
     private long completeUntilMillis;
     private long lastMillis;
     private boolean holding;
+    private boolean sinkIsBusy;
+
+    /** What the last call has brought, while it waits for the sink. */
+    private @Nullable Runnable waiting;
 
     /**
      * @param feed says where a chain starts
@@ -70,16 +74,19 @@ public final class StreamReader {
                     beganMillis[0] = wallMillis();
                     return client.records(cursor == null ? feed : feed.after(cursor));
                 },
-                page -> received(page, beganMillis[0], beganNanos),
-                expired -> {
+                page -> {
+                    long readNanos = calls.loop.nanos();
+                    whenSinkIsFree(() -> received(page, beganMillis[0], beganNanos, readNanos));
+                },
+                expired -> whenSinkIsFree(() -> {
                     marks.clear();
                     completeUntilMillis = 0;
                     sink.gap(String.valueOf(expired.getMessage()).replace("; start again from a snapshot", ""));
-                    read(null);
-                });
+                    calls.begin(() -> read(null));
+                }));
     }
 
-    private void received(RecordPage page, long beganMillis, long beganNanos) {
+    private void received(RecordPage page, long beganMillis, long beganNanos, long readNanos) {
         long now = wallMillis();
         if (now < lastMillis) {
             // The clock has gone back, and its earlier readings would pass for later times.
@@ -99,7 +106,7 @@ public final class StreamReader {
             marks.clear();
             completeUntilMillis = beganMillis;
         }
-        Batch batch = new Batch(page, now, completeUntilMillis);
+        Batch batch = new Batch(page, now, completeUntilMillis, readNanos);
         long pause = caughtUp ? beganNanos + periodNanos - calls.loop.nanos() : 0;
         // The servers gather the next page while the sink saves this one.
         if (pause > 0) {
@@ -107,10 +114,28 @@ public final class StreamReader {
         } else {
             read(page.cursor());
         }
-        sink.take(batch);
+        sinkIsBusy = true;
+        sink.take(batch, this::saved);
+    }
+
+    private void whenSinkIsFree(Runnable task) {
+        if (sinkIsBusy) {
+            waiting = task;
+        } else {
+            task.run();
+        }
+    }
+
+    private void saved() {
+        sinkIsBusy = false;
         if (!holding) {
             holding = true;
             hold();
+        }
+        Runnable next = waiting;
+        waiting = null;
+        if (next != null) {
+            next.run();
         }
     }
 

@@ -39,10 +39,11 @@ final class Listing {
         return name.compareTo(listed) > 0;
     }
 
-    void add(ItemName name, Item item) {
+    /** The version is the row's own. */
+    void add(ItemName name, long version, Item item) {
         if (isToList(name)) {
             boolean known = has(name);
-            Item old = rows.put(new Copy(name, item.version()), item);
+            Item old = rows.put(new Copy(name, version), item);
             bytes += EventQueue.bytesOf(item) - (old == null ? 0 : EventQueue.bytesOf(old));
             surplusRows += known && old == null ? 1 : 0;
         }

@@ -6,6 +6,7 @@ import dev.meander.client.ItemChange.Op;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.FeedPosition;
@@ -102,7 +103,7 @@ final class PageBuilder {
         if (keepsRecords) {
             keep(HistoryRecord.put(0, 0, name, row, HistoryRecord.NO_ORIGIN, 0));
         } else {
-            addPut(name, row, Rows.version(row, 0));
+            addPut(name, row, KeptVersions.shown(row, Rows.attributesAt(row), row.length, Rows.version(row, 0)));
         }
     }
 
@@ -192,8 +193,8 @@ final class PageBuilder {
     private void addRemoval(Op op, HistoryRecord record) {
         if (feed.contains(record.row())) {
             ItemName name = record.name();
-            changes.add(
-                    new ItemChange(op, name.layer(), name.id(), record.version(), null, instant(record.wallMicros())));
+            changes.add(new ItemChange(
+                    op, name.layer(), name.id(), record.shownVersion(), null, instant(record.wallMicros())));
             storedBytes += record.length();
             heapBytes += EventQueue.bytesOf(null) + record.length();
         }

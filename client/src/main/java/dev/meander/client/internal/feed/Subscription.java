@@ -14,7 +14,6 @@ import dev.meander.wire.FeedPosition;
 import dev.meander.wire.Milestone;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +72,8 @@ final class Subscription {
         }
         Listing rows = new Listing(ItemName.of(resumed.getWatch().getListed()));
         listing = rows;
-        BiConsumer<ItemName, Item> onRow = (name, item) -> {
-            rows.add(name, item);
+        AllCopies.Sink onRow = (name, version, item) -> {
+            rows.add(name, version, item);
             countMemory();
         };
         scope.renew();
@@ -206,7 +205,7 @@ final class Subscription {
     private void crossed(WatchEvent.Type type, int zone, SharedRecord record) {
         if (listing != null && listing.isToList(record.name()) && !(hadCursor && type == WatchEvent.Type.LEAVE)) {
             if (type != WatchEvent.Type.LEAVE) {
-                listing.add(record.name(), record.item());
+                listing.add(record.name(), record.stored.version(), record.item());
             }
             return;
         }
@@ -224,7 +223,7 @@ final class Subscription {
                     type,
                     name.layer(),
                     name.id(),
-                    record.stored.version(),
+                    record.stored.shownVersion(),
                     null,
                     causeOf(record.stored),
                     fence,

@@ -9,24 +9,28 @@ import dev.meander.protocol.ItemName;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
 /** A search for rows rather than items. An item in the middle of a move may come twice, and one that slips between two replies not at all. */
 public final class AllCopies implements Results {
+    public interface Sink {
+        /** The version is the row's own, while the item may show a kept one. */
+        void accept(ItemName name, long version, Item item);
+    }
+
     private final Scope scope;
     private final SearchSpec search;
-    private final BiConsumer<ItemName, Item> onRow;
+    private final Sink onRow;
     private long readTime;
 
-    private AllCopies(Scope scope, SearchSpec search, BiConsumer<ItemName, Item> onRow) {
+    private AllCopies(Scope scope, SearchSpec search, Sink onRow) {
         this.scope = scope;
         this.search = search;
         this.onRow = onRow;
     }
 
     /** {@code onEnd} is given a time of the causal clock by which all rows had been read. */
-    public static void read(Scope scope, SearchSpec search, BiConsumer<ItemName, Item> onRow, LongConsumer onEnd) {
+    public static void read(Scope scope, SearchSpec search, Sink onRow, LongConsumer onEnd) {
         AllCopies copies = new AllCopies(scope, search, onRow);
         new Query(scope, new Trace(), search, copies, () -> onEnd.accept(copies.readTime)) {
             @Override
@@ -42,7 +46,7 @@ public final class AllCopies implements Results {
         List<Row> rows = new ArrayList<>();
         chunks.forEach(chunk -> Row.addAll(chunk, search.centre, rows));
         long nowMillis = scope.cluster.peers.timeMillis();
-        rows.forEach(row -> onRow.accept(row.name(), row.item(nowMillis)));
+        rows.forEach(row -> onRow.accept(row.name(), row.version(), row.item(nowMillis)));
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.Fetched;
@@ -75,7 +76,7 @@ public final class Get extends Operation {
                 item.getLat(),
                 item.getLon(),
                 item.getValue().toByteArray(),
-                item.getVersion(),
+                KeptVersions.shown(attributes, 0, attributes.length, item.getVersion()),
                 Attributes.fields(attributes, 0, attributes.length),
                 Attributes.timeLeft(attributes, 0, attributes.length, time.getAsLong()));
     }

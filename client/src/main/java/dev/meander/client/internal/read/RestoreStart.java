@@ -15,17 +15,15 @@ public final class RestoreStart {
     private static final int MAX_ASKS = 64;
 
     private final Scope scope;
-    private final long number;
-    private final String layer;
+    private final BeginRestore step;
     private final Runnable onEnd;
     private final ArrayDeque<Span> unasked;
     private int asks;
 
-    /** @param layer the only one that is restored, or empty */
-    public RestoreStart(Scope scope, long number, String layer, Runnable onEnd) {
-        this.layer = layer;
+    /** @param step lacks only the key */
+    public RestoreStart(Scope scope, BeginRestore step, Runnable onEnd) {
         this.scope = scope;
-        this.number = number;
+        this.step = step;
         this.onEnd = onEnd;
         this.unasked = new ArrayDeque<>(HomeTour.cut(new Span(Key.FIRST, Key.CONTROL), scope.cluster.map));
     }
@@ -34,10 +32,7 @@ public final class RestoreStart {
         while (asks < MAX_ASKS && !unasked.isEmpty() && !scope.hasEnded()) {
             Span span = unasked.remove();
             Message request = Message.newBuilder()
-                    .setBeginRestore(BeginRestore.newBuilder()
-                            .setKey(Wire.of(span.start()))
-                            .setNumber(number)
-                            .setLayer(layer))
+                    .setBeginRestore(step.toBuilder().setKey(Wire.of(span.start())))
                     .build();
             asks++;
             new Locate(scope, span.start(), request, reply -> answered(span, reply.getLocateReply())).resume();

@@ -11,6 +11,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.KeySort;
 import dev.meander.protocol.Order;
 import dev.meander.protocol.RowGroup;
@@ -173,7 +174,7 @@ public final class Row {
                 lat(),
                 lon(),
                 Arrays.copyOfRange(chunk.bytes, valueAt, valueAt + valueBytes),
-                version(),
+                KeptVersions.shown(chunk.bytes, attributesAt, end, version()),
                 Attributes.fields(chunk.bytes, attributesAt, end),
                 Attributes.timeLeft(chunk.bytes, attributesAt, end, nowMillis));
     }

@@ -5,6 +5,7 @@ import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.Outlines;
 import dev.meander.wire.Patch;
 import java.util.List;
@@ -40,36 +41,41 @@ public final class WriteSpec {
             long ttlMillis,
             boolean foldable,
             ByteString key,
-            Zones zones) {
+            Zones zones,
+            long keptVersion) {
         public static final Extras NONE =
-                new Extras(ByteString.EMPTY, null, Filter.ALL, 0, true, ByteString.EMPTY, Zones.NONE);
+                new Extras(ByteString.EMPTY, null, Filter.ALL, 0, true, ByteString.EMPTY, Zones.NONE, 0);
 
         public Extras withAttributes(ByteString other) {
-            return new Extras(other, patch, where, ttlMillis, foldable, key, zones);
+            return new Extras(other, patch, where, ttlMillis, foldable, key, zones, keptVersion);
         }
 
         public Extras withPatch(Patch other) {
-            return new Extras(attributes, other, where, ttlMillis, foldable, key, zones);
+            return new Extras(attributes, other, where, ttlMillis, foldable, key, zones, keptVersion);
         }
 
         public Extras withWhere(Filter other) {
-            return new Extras(attributes, patch, other, ttlMillis, foldable, key, zones);
+            return new Extras(attributes, patch, other, ttlMillis, foldable, key, zones, keptVersion);
         }
 
         public Extras withTtl(long millis) {
-            return new Extras(attributes, patch, where, millis, foldable, key, zones);
+            return new Extras(attributes, patch, where, millis, foldable, key, zones, keptVersion);
         }
 
         public Extras withZones(Zones other) {
-            return new Extras(attributes, patch, where, ttlMillis, foldable, key, other);
+            return new Extras(attributes, patch, where, ttlMillis, foldable, key, other, keptVersion);
+        }
+
+        public Extras keeping(long version) {
+            return new Extras(attributes, patch, where, ttlMillis, foldable, key, zones, version);
         }
 
         public Extras unfolded() {
-            return new Extras(attributes, patch, where, ttlMillis, false, key, zones);
+            return new Extras(attributes, patch, where, ttlMillis, false, key, zones, keptVersion);
         }
 
         public Extras withKey(ByteString other) {
-            return new Extras(attributes, patch, where, ttlMillis, foldable, other, zones);
+            return new Extras(attributes, patch, where, ttlMillis, foldable, other, zones, keptVersion);
         }
     }
 
@@ -109,6 +115,7 @@ public final class WriteSpec {
     public int bytes() {
         return value.length
                 + extras.attributes.size()
+                + (extras.keptVersion == 0 ? 0 : KeptVersions.BYTES)
                 + extras.key.size()
                 + extras.where.toWire().size()
                 + (extras.patch == null ? 0 : extras.patch.getAdd().size());

@@ -34,6 +34,7 @@ import dev.meander.wire.InsertReceipt;
 import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.RestoreStep;
 import dev.meander.wire.WriteResult;
 import java.util.Comparator;
 import java.util.List;
@@ -366,7 +367,7 @@ public final class HomeState implements RangeState {
             return null;
         }
         if (command.hasRestore()) {
-            return fence.take(command.getRestore());
+            return take(command.getRestore(), changes);
         }
         if (command.hasDrop()) {
             take(command.getDrop(), changes);
@@ -422,6 +423,20 @@ public final class HomeState implements RangeState {
         RowPrefetch prefetch = new RowPrefetch(writes.size());
         writes.forEach(write -> prefetch.add(table(), write.change().hash()));
         prefetch.run();
+    }
+
+    private @Nullable Failure take(RestoreStep step, Changes changes) {
+        boolean wasStandby = fence.isMirror();
+        Failure refusal = fence.take(step);
+        if (wasStandby || fence.isMirror()) {
+            // Clocks may lag, and a mirror's number is above all versions that came before it, here or in its source.
+            highestVersion = Math.max(highestVersion, Math.max(step.getBegun(), step.getEnded()));
+        }
+        if (wasStandby && !fence.isMirror()) {
+            // Any request key may have been used in the source.
+            keys.doubt(changes);
+        }
+        return refusal;
     }
 
     private void take(DropStep step, Changes changes) {
@@ -557,7 +572,9 @@ public final class HomeState implements RangeState {
             receipts = (conflict ? before : before.after(write, exists, overtaken, forgotten))
                     .marking(receipts, nextVersion(0));
         }
-        if (conflict || (write.change().isDeletion() && !row.exists()) || (write.restore() != 0 && exists)) {
+        if (conflict
+                || (write.change().isDeletion() && !row.exists())
+                || (write.restore() != 0 && exists && !fence.isMirror())) {
             store(name, row, row.with(receipts), changes);
             return new Decision(result(receipt), null, exists, false);
         }

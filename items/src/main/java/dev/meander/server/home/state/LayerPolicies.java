@@ -30,6 +30,10 @@ public final class LayerPolicies {
         return protectedLayers.contains(layer);
     }
 
+    public List<String> protectedLayers() {
+        return List.copyOf(protectedLayers);
+    }
+
     public boolean isFull() {
         return protectedLayers.size() >= MAX_PROTECTED;
     }

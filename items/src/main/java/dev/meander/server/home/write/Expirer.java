@@ -32,6 +32,10 @@ final class Expirer {
 
     /** Starts deletes until so many are running, as far as the queues that they join have room to spare. */
     void tick(int most) {
+        if (home.state().restoreFence().isMirror()) {
+            // Only the source knows whether a time to live has been renewed.
+            return;
+        }
         long expired = home.time.expiredMillis();
         if (expired != 0 && home.state().mayBeDue(expired) && running.size() < most) {
             delete(expired, most);

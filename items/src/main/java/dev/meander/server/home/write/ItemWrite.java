@@ -14,6 +14,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.TooLargeException;
 import dev.meander.protocol.Wire;
@@ -190,7 +191,10 @@ final class ItemWrite implements GroundCaller.Sender {
             home.replicas.beforeFlush(() -> home.whenShown(() -> tell(settled)));
             return;
         }
-        inspected = needsInspection(write) && home.state().isItem(name, row) ? row.version() : 0;
+        inspected = (needsInspection(write) || mayNameKeptVersion(write))
+                        && home.state().isItem(name, row)
+                ? row.version()
+                : 0;
         fresh = row.equals(HomeRow.ABSENT);
         if (inspected == 0 && !ShapeWrites.hasZones(write) && isRepeat(write, row)) {
             log(ByteString.EMPTY);
@@ -211,6 +215,13 @@ final class ItemWrite implements GroundCaller.Sender {
                 || (write.hasPatch() && !write.getAttributes().isEmpty());
     }
 
+    /** A kept version is on the ground, like the fields. */
+    private boolean mayNameKeptVersion(Write write) {
+        return write.getIfVersion() != 0
+                && write.getIfVersion() < row.version()
+                && home.state().restoreFence().mayHaveKept(write.getIfVersion());
+    }
+
     /** Fields are on the ground. No other write of the name can come between this look at them and the log, but a drop can. */
     private void inspect(long origin) {
         Write write = write();
@@ -229,7 +240,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 .setCell(origin)
                 .setVersion(inspected)
                 .setCheck(write.getWhere())
-                .setShowAttributes(!write.getPatch().getAdd().isEmpty())
+                .setShowAttributes(!write.getPatch().getAdd().isEmpty() || mayNameKeptVersion(write))
                 .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
                 .build();
         home.ground.inspect(inspection.key, ChangeRecord.of(step), inspection);
@@ -254,6 +265,9 @@ final class ItemWrite implements GroundCaller.Sender {
 
     /** A patch that adds is logged with its sums, so that its steps can be repeated. */
     private void log(ByteString attributes) {
+        if (write().getIfVersion() != 0 && write().getIfVersion() == KeptVersions.of(attributes)) {
+            rewrite(write().toBuilder().setIfVersion(inspected).build());
+        }
         if (!unmet && !write().getPatch().getAdd().isEmpty()) {
             try {
                 rewrite(Increments.resolve(write(), attributes));

@@ -204,6 +204,11 @@ public final class LocateService {
                     return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
                 }
                 count(state, request, found.setNext(Wire.of(end)));
+                if (request.getSurvey()) {
+                    found.setStandby(state.restoreFence().isMirror())
+                            .addAllProtectedLayers(state.cuts().policies.protectedLayers())
+                            .setClock(writes.versionClock());
+                }
                 if (request.getLogDone()) {
                     writes.logDone(home);
                 }

@@ -2,6 +2,7 @@ package dev.meander.server.home.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
@@ -10,6 +11,7 @@ import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.InsertRequest;
@@ -44,7 +46,8 @@ final class NewItems {
             checkArgument(!IndexEntries.isEntry(item.name()), IndexEntries.RESERVED);
             Geo.checkPosition(item.lat(), item.lon());
             if (!item.attributes().isEmpty()) {
-                Attributes.check(item.attributes().toByteArray(), false);
+                ByteString fields = sent.getRestore() == 0 ? item.attributes() : KeptVersions.skip(item.attributes());
+                Attributes.check(fields.toByteArray(), false);
             }
             ItemName name = ItemName.of(item.name());
             checkArgument(positions.put(name, keys.size()) == null, "a bulk insert names each item once");

@@ -5,6 +5,7 @@ import dev.meander.geo.Geo;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.Increments;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
@@ -34,6 +35,11 @@ final class WriteRules {
                 > (write.getDelete() ? 0 : RequestLimits.MAX_ZONE_LAYERS)) {
             throw new IllegalArgumentException("inside and outside name at most " + RequestLimits.MAX_ZONE_LAYERS
                     + " layers, and none for a delete");
+        }
+        if (write.getKeptVersion() != 0
+                && (write.getRestore() == 0 || write.hasPatch() || !KeptVersions.isSound(write.getKeptVersion()))) {
+            throw new IllegalArgumentException(
+                    "only a mirror's put or delete keeps a version, and that is a positive number");
         }
         Filter.of(write.getWhere());
         if (!write.getPatch().getAdd().isEmpty()) {

@@ -219,6 +219,10 @@ public final class WriteService {
         replicas.beforeFlush(() -> replies.tick(nowNanos));
     }
 
+    long versionClock() {
+        return services.clock().now();
+    }
+
     /** Has a home log the changes that are done, without waiting for writes that they could ride with. */
     public void logDone(long home) {
         HomeLeader leader = leaders.get(home);
@@ -289,7 +293,11 @@ public final class WriteService {
         if (write.getClient() <= 0 || write.getCaller() < 0) {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id above 0");
         }
-        if ((write.getCaller() != 0 || !write.getKey().isEmpty() || marked || ShapeWrites.hasZones(write))
+        if ((write.getCaller() != 0
+                        || write.getKeptVersion() != 0
+                        || !write.getKey().isEmpty()
+                        || marked
+                        || ShapeWrites.hasZones(write))
                 && services.version().current() < Protocol.SINCE_0_7) {
             return Wire.failure(Failure.Code.NOT_SENT, "this server has yet to hear of the cluster's upgrade");
         }

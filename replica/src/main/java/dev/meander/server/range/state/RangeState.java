@@ -139,7 +139,7 @@ public interface RangeState {
 
     /** Whether a restore has closed the range: see {@link RestoreFence}. */
     default boolean isInRestore() {
-        return restoreFence().isRaised();
+        return restoreFence().isRaised() && !restoreFence().isMirror();
     }
 
     default RestoreFence restoreFence() {

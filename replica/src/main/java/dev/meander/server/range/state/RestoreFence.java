@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The restore of one layer closes only that layer. A search of all layers then leaves it out, since it was empty before. A cluster has one
  * restore at a time.
+ *
+ * <p>A <em>mirror</em> is a restore that goes on until its cluster is promoted. Its writes replace items. So each of its
+ * processes has a number of its own, which ends those before it. Only an odd number closes reads, and a mirror has one until its first copy is whole.
  */
 public final class RestoreFence {
     private static final String UNTIL = " until `meander restore` is complete. To give the restore up, drop the layer ";
@@ -27,6 +30,14 @@ public final class RestoreFence {
             Failure.Code.READ_FAILED, "in_restore", "the cluster answers no reads" + UNTIL + LayerNames.RESTORE);
     private static final Failure CLOSED = Wire.failure(
             Failure.Code.UNAVAILABLE, "in_restore", "the cluster takes no writes" + UNTIL + LayerNames.RESTORE);
+    private static final Failure STANDBY = Wire.failure(
+            Failure.Code.UNAVAILABLE,
+            "in_restore",
+            "the cluster is a standby, and takes no writes until `meander promote`");
+    private static final Failure COPYING = Wire.failure(
+            Failure.Code.READ_FAILED,
+            "in_restore",
+            "the cluster is a standby, and answers no reads until its first copy is whole");
     private static final Failure ENDED = Wire.failure(
             Failure.Code.CONFLICT,
             "this restore has ended: another process has completed it, or the layer " + LayerNames.RESTORE
@@ -65,7 +76,10 @@ public final class RestoreFence {
     }
 
     /** Why this home must begin no drop of the layer, or null. It would delete items that the restore has counted as loaded. */
-    public static @Nullable Failure whyNoDrop(String layer, RangeState home) {
+    public static @Nullable Failure whyNoDrop(String layer, long restore, RangeState home) {
+        if (home.restoreFence().isMirror()) {
+            return restore == home.restoreFence().open ? null : STANDBY;
+        }
         return home.restoreFence().closes(layer) ? home.restoreFence().noWrites() : null;
     }
 
@@ -76,26 +90,36 @@ public final class RestoreFence {
                 : Wire.failure(Failure.Code.UNAVAILABLE, "the restore's number is ahead of the server's clock");
     }
 
+    /** Whether it closes any layer to reads. */
     public boolean isRaised() {
-        return open != 0;
+        return open != 0 && (!isMirror() || open % 2 == 1);
+    }
+
+    public boolean isMirror() {
+        return layer.equals(LayerNames.MIRROR);
+    }
+
+    /** Whether an item here may have this as its kept version. */
+    public boolean mayHaveKept(long version) {
+        return version < ended;
     }
 
     /** Empty unless the restore of one layer is under way. */
     public String onlyLayer() {
-        return layer;
+        return isMirror() ? "" : layer;
     }
 
     public boolean closes(String other) {
-        return open != 0 && (layer.isEmpty() ? !other.equals(LayerNames.RESTORE) : layer.equals(other));
+        return isRaised() && (onlyLayer().isEmpty() ? !other.equals(LayerNames.RESTORE) : layer.equals(other));
     }
 
     /** No layers means all. */
     public boolean closesAny(List<String> layers) {
-        return open != 0 && (layer.isEmpty() || layers.isEmpty() || layers.contains(layer));
+        return isRaised() && (onlyLayer().isEmpty() || layers.isEmpty() || layers.contains(layer));
     }
 
     public Failure noReads() {
-        return layer.isEmpty() ? NO_READS : forLayer(NO_READS, "answers no reads");
+        return isMirror() ? COPYING : layer.isEmpty() ? NO_READS : forLayer(NO_READS, "answers no reads");
     }
 
     private Failure noWrites() {
@@ -122,6 +146,7 @@ public final class RestoreFence {
         if (number > open || (number == open && !onlyLayer.isEmpty())) {
             open = number;
             layer = onlyLayer;
+            ended = isMirror() ? number - 1 : ended;
         }
         return null;
     }
@@ -130,6 +155,9 @@ public final class RestoreFence {
     public @Nullable Failure admit(ItemName name, long restore) {
         if (restore != 0) {
             return begin(restore, "");
+        }
+        if (isMirror()) {
+            return STANDBY;
         }
         return open != 0 && closes(name.layer()) ? noWrites() : null;
     }

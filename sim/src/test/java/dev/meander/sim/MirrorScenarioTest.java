@@ -1,0 +1,324 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.DropScenarios.call;
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Feed;
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.client.ItemChange;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Pages;
+import dev.meander.client.Search;
+import dev.meander.client.Watch;
+import dev.meander.client.WatchEvent;
+import dev.meander.client.WatchPage;
+import dev.meander.client.Write;
+import dev.meander.protocol.KeptVersions;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.cluster.StandbyRegion;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.Workload;
+import dev.meander.sim.world.World;
+import dev.meander.wire.AccessGrant;
+import dev.meander.wire.AccessRequest;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.MirrorStep;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MirrorScenarioTest {
+    private static final int BIKES = 20;
+    private static final Search ALL = Search.circle(1, 2, 21_000_000);
+
+    private record Scene(Stage source, World world, StandbyRegion standby) {
+        static Scene unmirrored(long seed, Map<String, String> settings) {
+            Stage source = new Stage(seed, 3, settings);
+            source.populate(BIKES);
+            return new Scene(source, source.world, new StandbyRegion(source.cluster));
+        }
+
+        static Scene of(long seed, Map<String, String> settings) {
+            Scene scene = unmirrored(seed, settings);
+            scene.mirror();
+            return scene;
+        }
+
+        void mirror() {
+            var _ = standby.startMirror();
+            standby.catchUp();
+        }
+
+        Outcome write(Write write) {
+            return call(source, client -> client.write(write)).join();
+        }
+
+        <T> T ask(Function<AsyncClient, CompletableFuture<T>> call) {
+            return standby.call(call).join();
+        }
+
+        void assertEqual() {
+            assertThat(lasting(standby.client))
+                    .isNotEmpty()
+                    .containsExactlyInAnyOrderElementsOf(lasting(source.client));
+        }
+    }
+
+    /** Earlier processes are not stopped, and some are cut off for a while. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aStandbyEndsWithItsSourcesItemsAndVersionsThoughMirrorsStallAndServersDie(long seed) {
+        Scene scene = Scene.of(seed, Map.of());
+        World world = scene.world;
+        Workload workload = new Workload(world, List.of(scene.source.client), 100 * MILLIS, false);
+        workload.start();
+        workload.startFairs();
+        for (int round = 0; round < 5; round++) {
+            scene.standby.disturbMirror(3 * SECONDS);
+            world.runFor(world.between(MILLIS, 2 * SECONDS));
+            Machine victim = world.pick((world.chance(0.5) ? scene.standby.cluster : scene.source.cluster).machines);
+            victim.stop(true);
+            world.runFor(world.between(MILLIS, SECONDS));
+            victim.start();
+            scene.standby.read(Question.export(List.of()));
+        }
+        workload.stop();
+        world.runFor(10 * SECONDS);
+        scene.standby.catchUp();
+
+        List<Item> items = scene.standby.promote();
+        scene.assertEqual();
+        assertThat(scene.source.cluster.history.check()).isPositive();
+        scene.standby.checkPromoted(items);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void afterAGapItCopiesAgainAndDeletesWhatHasGoneWhileItServesTheRest(long seed) {
+        Scene scene = Scene.of(seed, Map.of("history.mb", "1", "history.held-mb", "2"));
+        scene.write(Write.put("fair", "stall", 1, 2, new byte[0]));
+        scene.standby.catchUp();
+        scene.standby.killMirrors();
+        scene.write(Write.delete("bikes", bike(0).id()));
+        call(scene.source, client -> client.dropLayer("fair")).join();
+        for (int i = 0; i < 120; i++) {
+            scene.write(Write.put("bikes", bike(1).id(), 1, 2 + i, new byte[50_000]));
+            scene.world.runFor(50 * MILLIS);
+        }
+
+        var _ = scene.standby.startMirror();
+        for (int i = 0; i < 100; i++) {
+            assertThat(scene.<Long>ask(client -> client.count(ALL.layers("bikes"))))
+                    .isBetween(BIKES - 1L, (long) BIKES);
+            scene.world.runFor(50 * MILLIS);
+        }
+        scene.standby.catchUp();
+
+        assertThat(scene.standby.notes).anyMatch(note -> note.startsWith("There is a gap"));
+        scene.assertEqual();
+    }
+
+    @Test
+    void aMirrorThatHasBeenReplacedWritesNothing() {
+        Scene scene = Scene.of(1, Map.of());
+        ControlRequest read = ControlRequest.newBuilder()
+                .setMirror(MirrorStep.getDefaultInstance())
+                .build();
+        long first = scene.ask(client -> client.control(read)).getMirror().getNumber();
+        scene.standby.killMirrors();
+        scene.mirror();
+
+        Write late = Write.delete("bikes", bike(0).id()).mirrored(first, 1);
+        assertThat(scene.standby.call(client -> client.write(late))).isCompletedExceptionally();
+        assertThat(scene.<Long>ask(client -> client.dropAsMirror("bikes", first)))
+                .isZero();
+        scene.assertEqual();
+    }
+
+    @Test
+    void aStandbyAnswersNoReadUntilItsFirstCopyIsWhole() {
+        Scene scene = Scene.unmirrored(1, Map.of());
+        // No snapshot can be read while a layer is being restored.
+        long restore = DropScenarios.beginRestore(scene.source);
+        call(scene.source, client -> client.beginRestore(restore, "lockers")).join();
+        var _ = scene.standby.startMirror();
+        scene.standby.cluster.await(
+                "the copy to begin", 30, () -> scene.standby.notes.contains("Making the first copy."));
+
+        assertThat(scene.standby.call(client -> client.search(ALL)).exceptionNow())
+                .hasMessageContaining("first copy");
+        assertThat(scene.standby
+                        .call(client -> client.get("bikes", bike(0).id()))
+                        .exceptionNow())
+                .hasMessageContaining("first copy");
+
+        call(scene.source, client -> client.endRestore(restore)).join();
+        scene.standby.catchUp();
+        scene.assertEqual();
+    }
+
+    /** The server that is left has missed the last changes, which the mirror has passed. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aStandbyThatHasLostChangesInARecoveryIsCopiedAgain(long seed) {
+        Scene scene = Scene.of(seed, Map.of());
+        List<Machine> servers = scene.standby.cluster.machines;
+        servers.getFirst().stop(false);
+        scene.write(Write.delete("bikes", bike(0).id()));
+        scene.write(Write.put("bikes", bike(1).id(), 1, 2, new byte[1]));
+        scene.standby.catchUp();
+        for (Machine lost : servers.subList(1, 3)) {
+            lost.stop(true);
+            lost.wipe();
+        }
+        servers.forEach(Machine::start);
+        scene.world.runFor(10 * SECONDS);
+        var _ = new Operator(scene.standby.cluster).recover();
+        scene.standby.catchUp();
+
+        assertThat(scene.standby.notes).contains("Copying all items again.");
+        scene.assertEqual();
+    }
+
+    @Test
+    void itemsExpireOnAStandbyOnlyAsInItsSourceAndAfterAPromotionByThemselves() {
+        Scene scene = Scene.of(1, Map.of());
+        Outcome saved = scene.write(Write.put("holds", "a", 1, 2, new byte[0]).ttl(Duration.ofSeconds(10)));
+        scene.standby.catchUp();
+        Item copy = scene.ask(client -> client.get("holds", "a")).orElseThrow();
+        assertThat(copy.version()).isEqualTo(saved.version());
+        assertThat(copy.timeLeft()).isBetween(Duration.ofSeconds(7), Duration.ofSeconds(11));
+
+        scene.standby.killMirrors();
+        scene.world.runFor(20 * SECONDS);
+        assertThat(scene.<Long>ask(client -> client.count("holds"))).isOne();
+
+        var _ = scene.standby.promote();
+        scene.world.runFor(5 * SECONDS);
+        assertThat(scene.<Long>ask(client -> client.count("holds"))).isZero();
+    }
+
+    @Test
+    void aPromotedClustersVersionsAreAboveItsSourcesThoughThatClockHasLeaptAYear() {
+        Scene scene = Scene.of(1, Map.of());
+        Machine server = scene.source.cluster.machines.getFirst();
+        server.host().versionClock().observe(server.host().versionClock().now() + 365 * KeptVersions.LEAD_MICROS);
+        scene.world.runFor(SECONDS);
+        scene.source.populate(BIKES);
+        scene.standby.catchUp();
+        scene.standby.killMirrors();
+        scene.world.runFor(30 * SECONDS);
+
+        scene.standby.checkPromoted(scene.standby.promote());
+    }
+
+    @Test
+    void aStandbysSearchesFeedsAndWatchesShowTheSourcesVersions() {
+        Scene scene = Scene.of(1, Map.of());
+        Feed bikes = Feed.of("bikes");
+        String cursor = scene.ask(client -> client.changes(bikes)).cursor();
+        Pages<WatchPage> watch = scene.ask(client -> CompletableFuture.completedFuture(client.watch(Watch.of(ALL))));
+        List<WatchEvent> events = new ArrayList<>();
+        while (events.size() <= BIKES) {
+            events.addAll(scene.ask(_ -> watch.next()).orElseThrow().events());
+        }
+        assertThat(scene.ask(client -> client.search(ALL)).hits().stream().map(Hit::item))
+                .containsExactlyInAnyOrderElementsOf(lasting(scene.source.client));
+
+        long put =
+                scene.write(Write.put("bikes", bike(0).id(), 1, 2, new byte[0])).version();
+        scene.standby.catchUp();
+        long deleted = scene.write(Write.delete("bikes", bike(0).id())).version();
+        scene.standby.catchUp();
+
+        assertThat(scene.ask(client -> client.changes(bikes.after(cursor))).changes())
+                .extracting(ItemChange::version)
+                .containsExactly(put, deleted);
+        events.clear();
+        while (events.size() < 2) {
+            events.addAll(scene.ask(_ -> watch.next()).orElseThrow().events());
+        }
+        assertThat(events)
+                .extracting(WatchEvent::type, WatchEvent::version)
+                .containsExactly(tuple(WatchEvent.Type.UPDATE, put), tuple(WatchEvent.Type.LEAVE, deleted));
+    }
+
+    @Test
+    void aProtectionIsCopiedButStopsNoDropThatTheSourceHasMade() {
+        Scene scene = Scene.unmirrored(1, Map.of());
+        call(scene.source, client -> client.setProtected("bikes", true)).join();
+        scene.mirror();
+        assertThat(scene.<Boolean>ask(client -> client.isProtected("bikes"))).isTrue();
+
+        scene.standby.killMirrors();
+        call(scene.source, client -> client.setProtected("bikes", false)).join();
+        call(scene.source, client -> client.dropLayer("bikes")).join();
+        call(scene.source, client -> client.setProtected("bikes", true)).join();
+        scene.source.populate(1);
+        scene.mirror();
+        scene.world.runFor(2 * SECONDS);
+
+        scene.assertEqual();
+        var _ = scene.standby.promote();
+        assertThat(scene.standby.call(client -> client.dropLayer("bikes")).exceptionNow())
+                .isInstanceOfSatisfying(
+                        MeanderException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.CONFLICT));
+    }
+
+    @Test
+    void aGrantAndItsRevocationAreCopied() {
+        Scene scene = Scene.of(1, Map.of());
+        AccessGrant fleet = AccessGrant.newBuilder()
+                .setName("fleet")
+                .setDigest(ByteString.copyFrom(new byte[32]))
+                .addLayers("bikes")
+                .addRights(AccessGrant.Right.READ)
+                .build();
+        long id = 0;
+        for (List<AccessGrant> grants : List.of(List.of(fleet), List.<AccessGrant>of())) {
+            AccessRequest.Builder change = AccessRequest.newBuilder();
+            change.getReplacementBuilder().setReplaces(id).setId(++id).addAllGrants(grants);
+            call(
+                            scene.source,
+                            client -> client.control(ControlRequest.newBuilder()
+                                    .setAccess(change)
+                                    .build()))
+                    .join();
+            scene.world.runFor(2 * SECONDS);
+
+            ControlRequest read = ControlRequest.newBuilder()
+                    .setAccess(AccessRequest.getDefaultInstance())
+                    .build();
+            assertThat(scene.ask(client -> client.control(read))
+                            .getAccess()
+                            .getTable()
+                            .getGrantsList())
+                    .isEqualTo(grants);
+        }
+    }
+
+    private static List<Item> lasting(SimClient client) {
+        return client.readNow(Question.export(List.of())).hits().stream()
+                .map(Hit::item)
+                .filter(item -> item.timeLeft() == null)
+                .toList();
+    }
+}

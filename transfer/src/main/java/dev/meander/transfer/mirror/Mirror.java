@@ -1,0 +1,126 @@
+package dev.meander.transfer.mirror;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.HomeSurvey;
+import dev.meander.client.MeanderException;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
+import dev.meander.transfer.stream.PatientCalls;
+import dev.meander.wire.MirrorProgress;
+import dev.meander.wire.MirrorState;
+import dev.meander.wire.MirrorStep.Kind;
+import java.util.function.Consumer;
+
+/** One process of a mirror. It takes the standby over from any other, and leaves the copying to a {@link Follower}. For one loop. */
+public final class Mirror {
+    private static final long SETTLE_NANOS = 50_000_000;
+
+    private final PatientCalls calls;
+    private final AsyncClient source;
+    private final Standby standby;
+    private long sourceId;
+    private String reader = "";
+
+    public Mirror(PatientCalls calls, AsyncClient source, AsyncClient standby) {
+        this.calls = calls;
+        this.source = source;
+        this.standby = new Standby(standby);
+    }
+
+    /** From any thread. It runs until its calls have {@linkplain PatientCalls#ended ended}. */
+    public void start() {
+        calls.begin(() -> calls.call(
+                source::status,
+                from -> calls.call(standby.client()::status, to -> {
+                    checkArgument(from.getCluster() != to.getCluster(), "a cluster cannot be its own standby");
+                    checkArgument(
+                            Math.min(from.getClusterVersion(), to.getClusterVersion()) >= Protocol.SINCE_0_7,
+                            "a mirror needs cluster version 5 in both clusters; run `meander upgrade`");
+                    sourceId = from.getCluster();
+                    reader = "mirror-" + Long.toHexString(to.getCluster());
+                    calls.note("Mirroring, as the reader " + reader + ".");
+                    calls.call(standby::read, state -> takeOver(state.getNumber()));
+                })));
+    }
+
+    /** The first claim stops all earlier writes. The second has a number above every row that they have left. */
+    private void takeOver(long latest) {
+        calls.call(standby::read, found -> {
+            Standby.requireNoLater(found, latest);
+            calls.call(
+                    source::survey,
+                    from -> calls.call(standby.client()::survey, before -> {
+                        if (before.items() > 0 && !before.standby()) {
+                            throw notEmpty(before.items());
+                        }
+                        claim(
+                                0,
+                                from.clock(),
+                                first -> awaitSettled(closed -> {
+                                    if (closed.items() > 0 && !before.standby()) {
+                                        withdraw(first, closed.items());
+                                    } else {
+                                        claim(
+                                                closed.highestVersion(),
+                                                from.clock(),
+                                                second -> follow(second, closed.items() > 0));
+                                    }
+                                }));
+                    }));
+        });
+    }
+
+    private void claim(long above, long sourceClock, Consumer<MirrorState> then) {
+        MirrorState claim = MirrorState.newBuilder()
+                .setSource(sourceId)
+                .setClaim(calls.loop.random().nextLong() | 1)
+                .setNumber(above)
+                .setProgress(MirrorProgress.newBuilder().setSourceClock(sourceClock))
+                .build();
+        calls.call(() -> standby.take(Kind.CLAIM, claim), state -> {
+            if (!state.getPromoted() && state.getSource() != sourceId) {
+                throw new MeanderException(ErrorCode.CONFLICT, "the cluster is the standby of another");
+            }
+            Standby.requireNoLater(state, state.getClaim() == claim.getClaim() ? state.getNumber() : 0);
+            calls.call(
+                    () -> standby.client().beginRestore(state.getNumber(), LayerNames.MIRROR), _ -> then.accept(state));
+        });
+    }
+
+    private void awaitSettled(Consumer<HomeSurvey> then) {
+        calls.call(standby.client()::survey, homes -> {
+            if (homes.settled()) {
+                then.accept(homes);
+            } else {
+                calls.after(SETTLE_NANOS, () -> awaitSettled(then));
+            }
+        });
+    }
+
+    /** Somebody has written to the cluster just before it was closed. */
+    private void withdraw(MirrorState state, long items) {
+        calls.call(
+                () -> standby.client().endMirror(state.getNumber()),
+                _ -> calls.call(() -> standby.take(Kind.WITHDRAW, state), _ -> {
+                    throw notEmpty(items);
+                }));
+    }
+
+    private void follow(MirrorState state, boolean hasItems) {
+        PatientCalls own = calls.part();
+        Runnable again = () -> {
+            own.ended().complete(null);
+            takeOver(state.getNumber());
+        };
+        new Follower(own, source, standby, state, again).start(reader, hasItems);
+    }
+
+    private static MeanderException notEmpty(long items) {
+        return new MeanderException(
+                ErrorCode.CONFLICT,
+                "a standby must be empty at first, and this cluster has " + items + (items == 1 ? " item" : " items"));
+    }
+}

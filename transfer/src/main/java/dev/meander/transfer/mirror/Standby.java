@@ -1,0 +1,56 @@
+package dev.meander.transfer.mirror;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.MirrorProgress;
+import dev.meander.wire.MirrorState;
+import dev.meander.wire.MirrorStep;
+import dev.meander.wire.MirrorStep.Kind;
+import java.util.concurrent.CompletableFuture;
+
+/** The steps that a standby's control range takes. Each is safe to repeat. */
+public record Standby(AsyncClient client) {
+    CompletableFuture<MirrorState> take(Kind kind, MirrorState state) {
+        return client.control(ControlRequest.newBuilder()
+                        .setMirror(MirrorStep.newBuilder().setKind(kind).setState(state))
+                        .build())
+                .thenApply(ControlReply::getMirror);
+    }
+
+    CompletableFuture<MirrorState> read() {
+        return take(Kind.READ, MirrorState.getDefaultInstance());
+    }
+
+    /** How far it has come. Fails if the cluster is no standby, and has never been one. */
+    public CompletableFuture<MirrorProgress> progress() {
+        return read().thenCompose(state -> state.getNumber() != 0
+                ? CompletableFuture.completedFuture(state.getProgress())
+                // A recovery of the control range forgets the mirror, but the homes do not.
+                : client.survey().thenApply(homes -> {
+                    if (!homes.standby()) {
+                        throw new MeanderException(ErrorCode.CONFLICT, "the cluster is no standby");
+                    }
+                    return state.getProgress();
+                }));
+    }
+
+    /** Makes it an ordinary cluster, and says how far it had come. */
+    public CompletableFuture<MirrorProgress> promote() {
+        return progress()
+                .thenCompose(_ -> take(Kind.PROMOTE, MirrorState.getDefaultInstance()))
+                .thenCompose(state -> client.endMirror(state.getNumber()).thenApply(_ -> state.getProgress()));
+    }
+
+    /** Ends the mirror of this number if a promotion or another process has come after it. */
+    static void requireNoLater(MirrorState found, long number) {
+        if (found.getPromoted()) {
+            throw new MeanderException(ErrorCode.CONFLICT, "the cluster has been promoted, and takes no mirror");
+        }
+        if (found.getNumber() > number) {
+            throw new MeanderException(ErrorCode.CONFLICT, "another process has taken the mirror over");
+        }
+    }
+}
