@@ -1,5 +1,7 @@
 package dev.meander.sim;
 
+import dev.meander.client.FieldIndex;
+import dev.meander.client.Lookup;
 import static dev.meander.sim.DropScenarios.call;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
@@ -232,6 +234,7 @@ class MirrorScenarioTest {
     @Test
     void aStandbysSearchesFeedsAndWatchesShowTheSourcesVersions() {
         Scene scene = Scene.of(1, Map.of());
+        call(scene.source, client -> client.createIndex("bikes", "user")).join();
         Feed bikes = Feed.of("bikes");
         String cursor = scene.ask(client -> client.changes(bikes)).cursor();
         Pages<WatchPage> watch = scene.ask(client -> CompletableFuture.completedFuture(client.watch(Watch.of(ALL))));
@@ -243,7 +246,7 @@ class MirrorScenarioTest {
                 .containsExactlyInAnyOrderElementsOf(lasting(scene.source.client));
 
         long put =
-                scene.write(Write.put("bikes", bike(0).id(), 1, 2, new byte[0])).version();
+                scene.write(Write.put("bikes", bike(0).id(), 1, 2, new byte[0]).fields(Map.of("user", "u17"))).version();
         scene.standby.catchUp();
         long deleted = scene.write(Write.delete("bikes", bike(0).id())).version();
         scene.standby.catchUp();
@@ -281,6 +284,27 @@ class MirrorScenarioTest {
                 .isInstanceOfSatisfying(
                         MeanderException.class,
                         error -> assertThat(error.code()).isEqualTo(ErrorCode.CONFLICT));
+    }
+
+    @Test
+    void anIndexIsBuiltAndKeptOnTheStandbyAndRemovedWithTheSources() {
+        Scene scene = Scene.unmirrored(1, Map.of());
+        Function<String, Write> rented = id -> Write.put("bikes", id, 1, 2, new byte[0]).fields(Map.of("user", "u17"));
+        scene.write(rented.apply("returned"));
+        long early = scene.write(rented.apply("early")).version();
+        call(scene.source, client -> client.createIndex("bikes", "user")).join();
+        scene.mirror();
+        long late = scene.write(rented.apply("late")).version();
+        scene.write(Write.patch("bikes", "returned").fields(Map.of("user", "nobody")));
+        scene.world.runFor(5 * SECONDS);
+
+        assertThat(scene.ask(client -> client.lookUp(Lookup.in("bikes").where("user=u17"))).items())
+                .extracting(Item::id, Item::version)
+                .containsExactlyInAnyOrder(tuple("early", early), tuple("late", late));
+
+        call(scene.source, client -> client.dropIndex("bikes", "user")).join();
+        scene.world.runFor(3 * SECONDS);
+        assertThat(scene.<List<FieldIndex>>ask(AsyncClient::indexes)).isEmpty();
     }
 
     @Test

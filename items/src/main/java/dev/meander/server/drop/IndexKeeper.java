@@ -173,7 +173,7 @@ final class IndexKeeper {
         Leadership leader = replica == null ? null : replica.leadership().orElse(null);
         return replica == null || leader == null || !replica.replicated() || replica.isHeld()
                 ? null
-                : new LayerHome(services, replicas.rollback, replica, leader, "");
+                : new LayerHome(services, replicas.rollback, replica, leader, "", 0);
     }
 
     void tick() {

@@ -1,5 +1,9 @@
 package dev.meander.transfer.mirror;
 
+import dev.meander.transfer.backup.Source.Index;
+import dev.meander.client.HomeSurvey;
+import dev.meander.client.FieldIndex;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.meander.client.AsyncClient;
 import dev.meander.protocol.AccessGrants;
@@ -19,7 +23,7 @@ import java.util.function.Supplier;
 final class Definitions {
     private static final long PAUSE_NANOS = 500_000_000;
 
-    private record Found(AccessTable grants, Set<String> protectedLayers, long clock) {}
+    private record Found(AccessTable grants, Set<String> protectedLayers, Set<Index> indexes, long clock) {}
 
     private final PatientCalls calls;
     private final AsyncClient source;
@@ -44,23 +48,34 @@ final class Definitions {
         return sourceClock;
     }
 
-    /** Says when they have first been copied. */
-    void start(Runnable copied) {
+    /** Says when they are first found to be the same. */
+    void start(Runnable same) {
         long beganMillis = calls.loop.wallMicros() / 1000;
-        calls.call(
-                () -> read(source).thenCombine(read(standby.client()), (wanted, had) -> List.of(wanted, had)),
-                both -> make(changes(both.getFirst(), both.getLast()).iterator(), () -> {
-                    asOfMillis = beganMillis;
-                    sourceClock = both.getFirst().clock;
-                    copied.run();
-                    calls.after(PAUSE_NANOS, () -> start(() -> {}));
-                }));
+        calls.call(() -> read(source).thenCombine(read(standby.client()), (wanted, had) -> List.of(wanted, had)), both -> {
+            sourceClock = both.getFirst().clock;
+            List<Supplier<CompletableFuture<?>>> changes = changes(both.getFirst(), both.getLast());
+            if (changes.isEmpty()) {
+                asOfMillis = beganMillis;
+                same.run();
+                calls.after(PAUSE_NANOS, () -> start(() -> {}));
+            } else {
+                make(changes.iterator(), () -> calls.after(PAUSE_NANOS / 5, () -> start(same)));
+            }
+        });
     }
 
     private static CompletableFuture<Found> read(AsyncClient cluster) {
-        return access(cluster, AccessRequest.newBuilder())
-                .thenCombine(
-                        cluster.survey(), (grants, homes) -> new Found(grants, homes.protectedLayers(), homes.clock()));
+        CompletableFuture<AccessTable> grants = access(cluster, AccessRequest.newBuilder());
+        CompletableFuture<HomeSurvey> homes = cluster.survey();
+        CompletableFuture<List<FieldIndex>> indexes = cluster.indexes();
+        return CompletableFuture.allOf(grants, homes, indexes)
+                .thenApply(_ -> new Found(
+                        grants.join(),
+                        homes.join().protectedLayers(),
+                        indexes.join().stream()
+                                .map(index -> new Index(index.layer(), index.field()))
+                                .collect(ImmutableSet.toImmutableSet()),
+                        homes.join().clock()));
     }
 
     private List<Supplier<CompletableFuture<?>>> changes(Found wanted, Found had) {
@@ -75,6 +90,15 @@ final class Definitions {
         }
         for (String layer : Sets.symmetricDifference(wanted.protectedLayers, had.protectedLayers)) {
             changes.add(() -> client.setProtected(layer, wanted.protectedLayers.contains(layer)));
+        }
+        for (Index index : Sets.symmetricDifference(had.indexes, wanted.indexes)) {
+            changes.add(() -> {
+                // A build may take hours, and the servers finish it by themselves. The next look shows whether it has begun.
+                var _ = wanted.indexes.contains(index)
+                        ? client.createIndex(index.layer(), index.field())
+                        : client.dropIndex(index.layer(), index.field());
+                return CompletableFuture.completedFuture(index);
+            });
         }
         return changes;
     }
