@@ -1,7 +1,5 @@
 package dev.meander.sim;
 
-import dev.meander.client.FieldIndex;
-import dev.meander.client.Lookup;
 import static dev.meander.sim.DropScenarios.call;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
@@ -13,9 +11,11 @@ import com.google.protobuf.ByteString;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
+import dev.meander.client.FieldIndex;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
+import dev.meander.client.Lookup;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Pages;
@@ -245,8 +245,9 @@ class MirrorScenarioTest {
         assertThat(scene.ask(client -> client.search(ALL)).hits().stream().map(Hit::item))
                 .containsExactlyInAnyOrderElementsOf(lasting(scene.source.client));
 
-        long put =
-                scene.write(Write.put("bikes", bike(0).id(), 1, 2, new byte[0]).fields(Map.of("user", "u17"))).version();
+        long put = scene.write(
+                        Write.put("bikes", bike(0).id(), 1, 2, new byte[0]).fields(Map.of("user", "u17")))
+                .version();
         scene.standby.catchUp();
         long deleted = scene.write(Write.delete("bikes", bike(0).id())).version();
         scene.standby.catchUp();
@@ -289,7 +290,8 @@ class MirrorScenarioTest {
     @Test
     void anIndexIsBuiltAndKeptOnTheStandbyAndRemovedWithTheSources() {
         Scene scene = Scene.unmirrored(1, Map.of());
-        Function<String, Write> rented = id -> Write.put("bikes", id, 1, 2, new byte[0]).fields(Map.of("user", "u17"));
+        Function<String, Write> rented =
+                id -> Write.put("bikes", id, 1, 2, new byte[0]).fields(Map.of("user", "u17"));
         scene.write(rented.apply("returned"));
         long early = scene.write(rented.apply("early")).version();
         call(scene.source, client -> client.createIndex("bikes", "user")).join();
@@ -298,7 +300,8 @@ class MirrorScenarioTest {
         scene.write(Write.patch("bikes", "returned").fields(Map.of("user", "nobody")));
         scene.world.runFor(5 * SECONDS);
 
-        assertThat(scene.ask(client -> client.lookUp(Lookup.in("bikes").where("user=u17"))).items())
+        assertThat(scene.ask(client -> client.lookUp(Lookup.in("bikes").where("user=u17")))
+                        .items())
                 .extracting(Item::id, Item::version)
                 .containsExactlyInAnyOrder(tuple("early", early), tuple("late", late));
 

@@ -1,12 +1,12 @@
 package dev.meander.transfer.mirror;
 
-import dev.meander.transfer.backup.Source.Index;
-import dev.meander.client.HomeSurvey;
-import dev.meander.client.FieldIndex;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.meander.client.AsyncClient;
+import dev.meander.client.FieldIndex;
+import dev.meander.client.HomeSurvey;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.transfer.backup.Source.Index;
 import dev.meander.transfer.stream.PatientCalls;
 import dev.meander.wire.AccessGrant;
 import dev.meander.wire.AccessRequest;
@@ -51,17 +51,18 @@ final class Definitions {
     /** Says when they are first found to be the same. */
     void start(Runnable same) {
         long beganMillis = calls.loop.wallMicros() / 1000;
-        calls.call(() -> read(source).thenCombine(read(standby.client()), (wanted, had) -> List.of(wanted, had)), both -> {
-            sourceClock = both.getFirst().clock;
-            List<Supplier<CompletableFuture<?>>> changes = changes(both.getFirst(), both.getLast());
-            if (changes.isEmpty()) {
-                asOfMillis = beganMillis;
-                same.run();
-                calls.after(PAUSE_NANOS, () -> start(() -> {}));
-            } else {
-                make(changes.iterator(), () -> calls.after(PAUSE_NANOS / 5, () -> start(same)));
-            }
-        });
+        calls.call(
+                () -> read(source).thenCombine(read(standby.client()), (wanted, had) -> List.of(wanted, had)), both -> {
+                    sourceClock = both.getFirst().clock;
+                    List<Supplier<CompletableFuture<?>>> changes = changes(both.getFirst(), both.getLast());
+                    if (changes.isEmpty()) {
+                        asOfMillis = beganMillis;
+                        same.run();
+                        calls.after(PAUSE_NANOS, () -> start(() -> {}));
+                    } else {
+                        make(changes.iterator(), () -> calls.after(PAUSE_NANOS / 5, () -> start(same)));
+                    }
+                });
     }
 
     private static CompletableFuture<Found> read(AsyncClient cluster) {
@@ -93,7 +94,8 @@ final class Definitions {
         }
         for (Index index : Sets.symmetricDifference(had.indexes, wanted.indexes)) {
             changes.add(() -> {
-                // A build may take hours, and the servers finish it by themselves. The next look shows whether it has begun.
+                // A build may take hours, and the servers finish it by themselves. The next look shows whether it has
+                // begun.
                 var _ = wanted.indexes.contains(index)
                         ? client.createIndex(index.layer(), index.field())
                         : client.dropIndex(index.layer(), index.field());
