@@ -43,12 +43,14 @@ public enum Setting {
             1,
             1 << 16,
             "Likewise while an archive has yet to read them; they also take at most a quarter of the room that items leave"),
+    // Off, since it slows every write and saves no processor time on a quick network. Some thousands pay where a packet costs tens of
+    // microseconds, as through a tunnel. See journal/a-writes-timeline.md.
     PACE_MICROS(
             "replication.pace-us",
-            2000,
+            0,
             0,
             100_000,
-            "How long a busy server gathers writes, if they take three times as long to commit; a value above the default always holds, saves packets and syncs, and slows writes"),
+            "How long a busy server gathers writes before it logs them; saves packets and syncs, and slows each write by about that much"),
     CHECKPOINT_MS("checkpoint.ms", 500, 10, 60_000, "Time between checkpoints"),
     THREADS(
             "threads",

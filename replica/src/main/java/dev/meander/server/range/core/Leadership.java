@@ -65,7 +65,6 @@ public final class Leadership {
 
     private static final class Proposal {
         final long index;
-        final long nanos;
         final Command command;
         final Consumer<@Nullable Object> complete;
         final Runnable lost;
@@ -73,9 +72,8 @@ public final class Leadership {
         @Nullable
         Object result;
 
-        Proposal(long index, long nanos, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
+        Proposal(long index, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
             this.index = index;
-            this.nanos = nanos;
             this.command = command;
             this.complete = complete;
             this.lost = lost;
@@ -228,7 +226,7 @@ public final class Leadership {
         if (index != 0) {
             hearsay.clear();
             history.proposed(command, index);
-            unapplied.add(new Proposal(index, services.loop().nanos(), command, complete, lost));
+            unapplied.add(new Proposal(index, command, complete, lost));
             unappliedBytes += command.getSerializedSize();
             replica.account.addProposed(command.getSerializedSize());
             batcher.proposed();
@@ -531,7 +529,7 @@ public final class Leadership {
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
             release(proposal);
-            batcher.completed(nowNanos - proposal.nanos);
+            batcher.ended(1);
             proposal.complete.accept(proposal.result);
         }
         if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
@@ -608,7 +606,7 @@ public final class Leadership {
     }
 
     void end() {
-        batcher.lost(incomplete.size() + unapplied.size());
+        batcher.ended(incomplete.size() + unapplied.size());
         incomplete.forEach(this::release);
         unapplied.forEach(this::release);
         incomplete.forEach(proposal -> proposal.lost.run());

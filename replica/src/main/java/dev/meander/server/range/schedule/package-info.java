@@ -19,10 +19,7 @@
  *       <em>exclusive</em>: the loop finishes it before it does anything else.
  * </ol>
  *
- * <p><b>Batching.</b> But for a crowd's, there is only one place where a write waits for others to join it ({@code ProposalBatcher}).
- * It waits only while writes overlap and entries take at least three periods of 2 ms ({@code replication.pace-us}). Leaders then propose
- * only at multiples of the period on the version clock. All servers share that clock, so a range logs one entry in each period. The period
- * doubles, twice at most, while entries take six periods or more. Messages leave when the loop has no more work, and a sync starts when
- * the last one has ended.
+ * <p><b>Batching.</b> But for a crowd's, no write waits for others to join it, unless an operator asks for that ({@code ProposalBatcher}).
+ * A round takes all that has come during the last one. Messages leave when the loop has no more work, and a sync starts when the last one has ended.
  */
 package dev.meander.server.range.schedule;

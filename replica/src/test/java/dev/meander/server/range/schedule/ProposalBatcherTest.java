@@ -32,27 +32,12 @@ class ProposalBatcherTest {
     }
 
     @Test
-    void aCrowdWhoseEntriesAreQuickDoesNotWait() {
-        write(1000, 110, 4000);
-
-        assertThat(waits).hasSize(1000).containsOnly(0L);
-    }
-
-    @Test
-    void aCrowdWhoseEntriesAreSlowProposesOnTheSharedClockAndWaitsOnePeriodAtMost() {
+    void aCrowdProposesOnTheSharedClockAndWaitsOnePeriodAtMost() {
         clock.observe(clock.now() + 777);
         write(1000, 110, 8000);
 
         assertThat(moments.subList(200, 1000)).allMatch(micros -> micros % 2000 == 0);
         assertThat(waits).hasSize(1000).allMatch(micros -> micros <= 2000);
-    }
-
-    @Test
-    void entriesThatTakeLongStretchThePeriodFourfoldAtMost() {
-        write(5000, 110, 100_000);
-
-        assertThat(moments.subList(3000, 5000)).allMatch(micros -> micros % 8000 == 0);
-        assertThat(waits).allMatch(micros -> micros <= 8000);
     }
 
     @Test
@@ -79,7 +64,7 @@ class ProposalBatcherTest {
                     waits.add(clock.now() - added);
                     moments.add(clock.now());
                     batcher.proposed();
-                    host.schedule(openMicros * 1000, () -> batcher.completed(openMicros * 1000));
+                    host.schedule(openMicros * 1000, () -> batcher.ended(1));
                 });
             });
         }
