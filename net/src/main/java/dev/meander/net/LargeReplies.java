@@ -64,7 +64,7 @@ final class LargeReplies {
 
     private void resumeSoon() {
         try {
-            loop.deferFromOutside(link::resume);
+            loop.handIn(link::resume);
         } catch (RejectedExecutionException e) {
             // The loop has stopped, and has closed the link.
         }

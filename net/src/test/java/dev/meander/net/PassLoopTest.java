@@ -46,6 +46,20 @@ class PassLoopTest {
     }
 
     @Test
+    void aTaskThatIsHandedInRunsBeforeThoseThatInputHasDeferred() throws Exception {
+        List<String> events = new ArrayList<>();
+        loop.execute(() -> {
+            loop.defer(() -> {
+                events.add("round");
+                ended.complete(List.copyOf(events));
+            });
+            loop.handIn(() -> events.add("synced"));
+        });
+
+        assertThat(ended.get()).containsExactly("synced", "round");
+    }
+
+    @Test
     void aPostponedTaskWaitsForTheNextPassAndItsReplies() throws Exception {
         List<String> events = new ArrayList<>();
         loop.execute(() -> loop.defer(() -> {
