@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.check.Point;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class ThinLoadScenarioTest {
     private static final int WRITES = 1000;
 
-    private final Stage stage = new Stage(1, 9, Map.of("replication.pace-us", "0"));
+    private final Stage stage = new Stage(1, 9, Map.of());
     private final Point place = stage.town.place();
     private final AtomicInteger appends = new AtomicInteger();
     private final AtomicInteger syncedAppends = new AtomicInteger();
@@ -47,6 +48,29 @@ class ThinLoadScenarioTest {
         medianWriteNanos(20 * MILLIS);
 
         assertThat(syncedAppends.get()).isLessThan(appends.get() / 10);
+    }
+
+    @Test
+    void writesThatOverlapLeaveAtOnceIfASyncTakesManyRoundTrips() {
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 3 * MILLIS);
+        medianWriteNanos(MILLIS);
+
+        assertThat(syncedAppends.get()).isLessThan(appends.get() / 5);
+    }
+
+    @Test
+    void aGroundFollowerAcknowledgesWithItsReportThoughTheOfferComesLate() {
+        long ground = stage.cluster.rangeOf(Stage.key(bike(0), place)).getId();
+        stage.leader(Stage.key(bike(0), place)).drive.syncNanos = 3 * MILLIS;
+        AtomicInteger bareAcknowledgements = new AtomicInteger();
+        stage.cluster.network.tap((_, _, message) -> {
+            boolean acknowledges = message.getPeer().getRaftList().stream()
+                    .anyMatch(part -> part.getRange() == ground && part.getType() == RaftMessage.Type.APPEND_REPLY);
+            bareAcknowledgements.addAndGet(acknowledges && message.getPeer().getReportsCount() == 0 ? 1 : 0);
+        });
+        medianWriteNanos(20 * MILLIS);
+
+        assertThat(bareAcknowledgements.get()).isLessThan(WRITES / 2);
     }
 
     @Test

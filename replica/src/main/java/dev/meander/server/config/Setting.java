@@ -43,7 +43,8 @@ public enum Setting {
             1,
             1 << 16,
             "Likewise while an archive has yet to read them; they also take at most a quarter of the room that items leave"),
-    // Off, since it slows every write and saves no processor time on a quick network. Some thousands pay where a packet costs tens of
+    // Off, since it slows every write and saves no processor time on a quick network. Some thousands pay where a packet
+    // costs tens of
     // microseconds, as through a tunnel. See journal/a-writes-timeline.md.
     PACE_MICROS(
             "replication.pace-us",

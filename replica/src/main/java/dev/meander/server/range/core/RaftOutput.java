@@ -27,6 +27,7 @@ final class RaftOutput implements Output, StreamHost {
     private static final long MAX_BEHIND_BYTES = 4 << 20;
     private static final long SLOW_TRIP_NANOS = 1_000_000;
     private static final long QUICK_SYNC_NANOS = 5_000_000;
+    private static final int MAX_TRIPS_PER_FIRST_SYNC = 3;
 
     private final Replica replica;
     private final Raft raft;
@@ -100,16 +101,23 @@ final class RaftOutput implements Output, StreamHost {
     }
 
     /**
-     * Syncing before sending costs the time of one sync, and saves half of the messages. That pays on a slow network, and
-     * under load in a large cluster, where writes seldom share a message. See journal/thin-load.md.
+     * Syncing before sending costs the time of one sync, and saves a third of the messages. That pays on a slow network. It also
+     * does under load in a large cluster, where writes seldom share a message, unless syncs are most of a write's time. See
+     * journal/a-writes-timeline.md.
      */
     @Override
     public boolean syncsFirst() {
         long roundTrip = peers.roundTripNanos();
-        return syncMonitor.expectedNanos()
-                < Math.max(
-                        roundTrip > SLOW_TRIP_NANOS ? roundTrip : 0,
-                        batcher.isOverlapping() && host.hasPairReports() ? QUICK_SYNC_NANOS : 0);
+        return (roundTrip > SLOW_TRIP_NANOS && syncMonitor.expectedNanos() < roundTrip)
+                || (batcher.isOverlapping()
+                        && host.hasPairReports()
+                        && syncMonitor.usualNanos() < MAX_TRIPS_PER_FIRST_SYNC * roundTrip
+                        && syncsSoon());
+    }
+
+    @Override
+    public boolean syncsSoon() {
+        return syncMonitor.expectedNanos() < QUICK_SYNC_NANOS;
     }
 
     @Override

@@ -66,6 +66,11 @@ public final class SyncMonitor {
         return recentNanos;
     }
 
+    /** From logging a write until it is synced. */
+    public long usualNanos() {
+        return usual.nanos();
+    }
+
     /** How long a sync usually takes, or how long the present one has, if that is more. */
     public long expectedNanos() {
         return timing ? Math.max(usual.nanos(), loop.nanos() - beganNanos) : usual.nanos();

@@ -124,12 +124,18 @@ public final class LeadingStream {
             Message append = leader.appendTo(follower, entry);
             append.complete = replica.complete();
             append.logBase = raft.baseIndex();
+            Urgency urgency = Urgency.ROUND;
             if (append.synced != 0) {
                 counters.count(APPENDS_SYNCED_FIRST);
                 append.unhurried = !ground && !host.isHurried(follower.replica);
+                urgency = append.unhurried ? Urgency.TICK : urgency;
+            } else {
+                // Behind the gate the follower commits by the offer, and the count of its sync can ride with its
+                // report.
+                append.unhurried = append.third != 0 && host.syncsSoon();
             }
             Sent record = new Sent(stream, follower, entry.term, index);
-            stream.send(record, append, logged, append.unhurried ? Urgency.TICK : Urgency.ROUND);
+            stream.send(record, append, logged, urgency);
             return record;
         }
 

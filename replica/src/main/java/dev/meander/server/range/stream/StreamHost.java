@@ -24,6 +24,9 @@ public interface StreamHost {
     /** Whether entries should now wait for the leader's sync before they are sent. */
     boolean syncsFirst();
 
+    /** False if the disk is slow, or stalls just now. */
+    boolean syncsSoon();
+
     /** That of this kind of range, to the follower's server. */
     Stream streamTo(long follower);
 

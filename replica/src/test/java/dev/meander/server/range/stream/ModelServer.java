@@ -251,6 +251,11 @@ final class ModelServer {
         }
 
         @Override
+        public boolean syncsSoon() {
+            return true;
+        }
+
+        @Override
         public boolean syncsFirst() {
             return mode.offers == Offers.WITH_ENTRIES;
         }
