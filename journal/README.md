@@ -62,7 +62,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A lone write](lone-write.md) | It is near its floor of two syncs and eight hops. ZGC costs a serial pipeline about 5%, and syncing before sending slows writes under load. |
 | [Applying beside the loop](background-apply.md) | Busy writes take under half as long, for 12% more CPU. |
 | [Carrying appends](carrying-appends.md) | Flat messages take 8% off the loops, and the pulse goes where entries are quick. Fewer visits to a replica showed no sure gain, so counters for each peer were not built then. |
-| [Streams](streams.md) | Records and counts stand for Raft's messages. They take a fifth off a write at half load, which then takes 5 to 8 ms and not 3. The pulse stays for slow entries. |
+| [Streams](streams.md) | Records and counts stand for Raft's messages. They take a fifth off a write at half load, which then takes 5 to 8 ms and not 3. |
+| [A write's timeline](a-writes-timeline.md) | A thin write waits for four syncs, and a busy one for passes. The pulse goes, and leaders sync first only on quick disks: 7.5 ms become 5. Pinned loops, short slices and direct writes gained nothing. |
 | [Flat records](flat-records.md) | A write keeps its bytes from the home's log to the block. That saves 1 µs a server; a cache and an index of notes cost more. |
 | [Bundles of steps](bundles-of-steps.md) | One message a round for each link, prefetching in waves, and checks of fields that are not logged: adds run twice as fast. Flat frames from the client would save under 3%. |
 | [Homes on a sixth of the servers](homes-on-few-servers.md) | 13% less CPU for a thin write, and six times the stall from one death. Not kept. |

@@ -65,7 +65,7 @@ At 260,000 a second streams gain nothing that shows. The loops then run for half
 
 The first phase of each cluster came straight after the warm-up, and was the slowest.
 
-**The pulse stays, for slow entries.** We suspected that it kept itself on, by making entries slow. It does not: on a saturated loop at 23,000 writes a second, the medians were 15, 25 and 15 ms with it, and 14, 23 and 15 without. At 260,000 operations it was ahead in
+**The pulse stayed, for slow entries,** [until later](a-writes-timeline.md). We suspected that it kept itself on, by making entries slow. It does not: on a saturated loop at 23,000 writes a second, the medians were 15, 25 and 15 ms with it, and 14, 23 and 15 without. At 260,000 operations it was ahead in
 three of four turns. So its removal was committed and reverted. Proposing only when the last sync has ended lost, with 30, 17 and 15 ms.
 
 ## What stands between this and 3 ms
