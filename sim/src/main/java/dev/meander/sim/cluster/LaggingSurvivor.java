@@ -83,8 +83,9 @@ public final class LaggingSurvivor {
         maybeOutlastTheNotes();
 
         SpanSet whole = new SpanSet(cluster.ranges(Span.GROUND).stream()
-                .filter(range ->
-                        !range.getReadersList().stream().map(Ids::nodeOf).allMatch(behind::contains))
+                // A replica that has left the range may still be listed as a reader.
+                .filter(range -> range.getReadersList().stream()
+                        .anyMatch(reader -> Wire.isMember(range, reader) && !behind.contains(Ids.nodeOf(reader))))
                 .map(Wire::span)
                 .toList());
         doomed.forEach(machine -> machine.stop(true));
