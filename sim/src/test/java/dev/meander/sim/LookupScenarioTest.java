@@ -95,13 +95,16 @@ class LookupScenarioTest {
     void aChangeLeavesNoStaleEntryWheneverItsHomesLeaderLosesPower(long seed) {
         Stage stage = splitStage(seed, 5);
         index(stage);
-        stage.save(put(bike(1), WEST, "u1"));
         for (int round = 0; round < 16; round++) {
-            Machine leader = stage.leader(bike(1).stored().homeKey());
+            stage.save(put(bike(round), WEST, "u0"));
+            long began = stage.world.now();
+            stage.save(put(bike(round), WEST, "u1"));
+            long writeNanos = stage.world.now() - began;
+            Machine leader = stage.leader(bike(round).stored().homeKey());
             boolean[] ended = {false};
-            List<Edit> edits = changes(bike(1));
+            List<Edit> edits = changes(bike(round));
             stage.client.write(List.of(edits.get(round % edits.size())), _ -> ended[0] = true);
-            stage.world.runFor(stage.world.between(2 * MILLIS, 20 * MILLIS));
+            stage.world.runFor(stage.world.between(writeNanos / 4, writeNanos));
             leader.stop(true);
             stage.cluster.await("the write", 30, () -> ended[0]);
             leader.start();
@@ -199,9 +202,9 @@ class LookupScenarioTest {
         assertThat(stage.finish()).containsEntry("check.stale-entries", 0L);
     }
 
-    /** The checks at the end search and export everything. */
+    /** The checks at the end search everywhere. */
     @Test
-    void entriesAreInNoFeedSearchOrExport() {
+    void entriesAreInNoFeedOrSearch() {
         Stage stage = new Stage(1, 3, Map.of());
         index(stage);
         String cursor =
@@ -278,7 +281,8 @@ class LookupScenarioTest {
 
     private static void keepMoving(Stage stage, Name name, boolean[] stopped) {
         if (!stopped[0]) {
-            Edit move = put(name, stage.world.pick(List.of(WEST, EAST)), "u1");
+            Point place = stage.world.pick(List.of(WEST, EAST));
+            Edit move = stage.world.chance(0.5) ? put(name, place, "u1") : patch(name, place, Map.of());
             stage.client.write(List.of(move), _ -> keepMoving(stage, name, stopped));
         }
     }
