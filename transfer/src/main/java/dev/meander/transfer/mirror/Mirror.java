@@ -14,7 +14,7 @@ import dev.meander.wire.MirrorState;
 import dev.meander.wire.MirrorStep.Kind;
 import java.util.function.Consumer;
 
-/** One process of a mirror. It takes the standby over from any other, and leaves the copying to a {@link Follower}. For one loop. */
+/** One process of a mirror. It takes the standby over from any other, and leaves the copying to a {@link Copier}. For one loop. */
 public final class Mirror {
     private static final long SETTLE_NANOS = 50_000_000;
 
@@ -115,7 +115,7 @@ public final class Mirror {
             own.ended().complete(null);
             takeOver(state.getNumber());
         };
-        new Follower(own, source, standby, state, again).start(reader, hasItems);
+        new Copier(own, source, standby, state, again).start(reader, hasItems);
     }
 
     private static MeanderException notEmpty(long items) {

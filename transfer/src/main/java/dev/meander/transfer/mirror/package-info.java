@@ -1,6 +1,6 @@
 /**
  * Keeps a <em>standby</em> cluster a copy of its <em>source</em>: a snapshot of the feed and then its changes, applied as ordinary writes, one page after
- * another ({@code Follower}, {@code PageApplier}). Each write carries the version that it had in the source ({@code KeptVersions}). The mirror
+ * another ({@code Copier}, {@code PageApplier}). Each write carries the version that it had in the source ({@code KeptVersions}). The mirror
  * itself keeps nothing. The standby's control range has the cursor, which is saved once its page has been applied.
  *
  * <p>Invariant: each item of the standby is in a state that it had in the source at {@code complete_until} or later. Each rule below has the

@@ -14,7 +14,7 @@ import dev.meander.wire.MirrorStep.Kind;
 import java.time.Duration;
 
 /** Applies the source's stream to the standby and saves how far it has come, under one number. For one loop. */
-final class Follower implements StreamReader.Sink {
+final class Copier implements StreamReader.Sink {
     private static final Duration PERIOD = Duration.ofMillis(100);
 
     private final PatientCalls calls;
@@ -31,7 +31,7 @@ final class Follower implements StreamReader.Sink {
     private long time;
 
     /** @param again ends the calls, and begins anew from what the standby has saved */
-    Follower(PatientCalls calls, AsyncClient source, Standby standby, MirrorState state, Runnable again) {
+    Copier(PatientCalls calls, AsyncClient source, Standby standby, MirrorState state, Runnable again) {
         this.calls = calls;
         this.source = source;
         this.standby = standby;
