@@ -450,6 +450,35 @@ class OutageScenarioTest {
         });
     }
 
+    /** The partner must hand over before it leaves, and the old leader could only hand the lead back. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void theLeadDoesNotGoBackToThatLeaderWhenItsPartnerIsMoved(long seed) {
+        start(seed, 24);
+        DropScenarios.withoutPlanner(stage);
+        Machine[] cutOff = new Machine[1];
+        assertWritesGoOnBesideAnIsolatedLeader((key, _) -> cutOff[0] = stage.leader(key));
+        Key key = Stage.key(bike(ITEMS), isolatedPlace);
+        Machine partner = stage.leader(key);
+        Machine newcomer = zone(stage.cluster.machines.indexOf(partner)).stream()
+                .filter(machine -> machine != partner)
+                .findFirst()
+                .orElseThrow();
+        long elections = cutOff[0].node().counters().getOrDefault("elections_won", 0L);
+
+        stage.cluster.order(Order.newBuilder()
+                .setRange(stage.cluster.rangeOf(key).getId())
+                .setMove(Order.Move.newBuilder()
+                        .setAdd(newcomer.host().self().getId())
+                        .setRemove(partner.host().self().getId())));
+        for (int i = 0; i < 50; i++) {
+            stage.put(bike(ITEMS), isolatedPlace);
+            stage.world.runFor(100 * MILLIS);
+        }
+
+        assertThat(cutOff[0].node().counters().getOrDefault("elections_won", 0L)).isEqualTo(elections);
+    }
+
     private void assertWritesGoOnBesideAnIsolatedLeader(BiConsumer<Key, Machine> beforeTheCut) {
         writing = false;
         isolatedPlace = stage.town.place();

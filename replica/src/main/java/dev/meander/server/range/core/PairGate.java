@@ -162,6 +162,11 @@ public final class PairGate implements CommitGate {
         closedTicks = overdue > passed() ? closedTicks + 1 : 0;
     }
 
+    /** Whether this server could get no pair recorded, were it to lead. */
+    boolean wouldStayShut() {
+        return host.hasPairReports() && kind != RangeKind.CONTROL && !host.reachesRecorders();
+    }
+
     /** A successor answers no query until it has committed these writes, so it must stand a better chance. */
     boolean shouldHandOver() {
         return closedTicks > 0 && (closedTicks - 1) % HAND_OVER_TICKS == 0 && !host.reachesRecorders();
