@@ -27,7 +27,7 @@ public final class Main {
                    peak SEED SERVERS CLIENTS THINNING SCENE...
                                                  plays the brief's peak at the real build's costs, with one call, range and client
                                                  for every THINNING; the scenes are calm, cold, pause, machine, cut, zone,
-                                                 stadium, steps and past, and timeline prints each second""";
+                                                 steps and past, and timeline prints each second""";
 
     private Main() {}
 
@@ -52,7 +52,7 @@ public final class Main {
             new Overload(numbers[0], numbers[1], numbers[2], numbers[3])
                     .run(List.of(args).subList(5, args.length), System.out);
         } else if (command.matches(
-                "peak( \\d{1,6}){4}( (calm|cold|pause|machine|cut|zone|stadium|steps|past|timeline))+")) {
+                "peak( \\d{1,6}){4}( (calm|cold|pause|machine|cut|zone|steps|past|timeline))+")) {
             int[] numbers =
                     Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
             Peak.run(

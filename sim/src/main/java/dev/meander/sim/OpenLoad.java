@@ -11,13 +11,11 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Searches and short moves from many clients, which come at random and do not wait for earlier calls. A search must find
@@ -29,8 +27,6 @@ final class OpenLoad {
 
     /** About a metre. */
     private static final double STEP_DEGREES = 1e-5;
-
-    private static final int FANS = 8000;
 
     private static final byte[] VALUE = new byte[100];
 
@@ -90,23 +86,17 @@ final class OpenLoad {
 
     /** Schedules the calls of the next second. The result fills as they end. */
     Second offer(int calls) {
-        return offer(calls, null, 0);
-    }
-
-    /** Likewise, with this share of the writes made by a crowd, and an eighth of that share of the searches made in it. */
-    Second offer(int calls, @Nullable Town crowd, double share) {
         Second second = new Second();
         for (int i = 0; i < calls; i++) {
             SimClient client = world.pick(clients);
             Edit item = world.pick(items);
             long due = world.now() + world.random().nextLong(SECONDS);
             boolean writes = world.chance(WRITE_SHARE);
-            Point seat = crowd != null && world.chance(writes ? share : share / 8) ? crowd.place() : null;
             client.loop.at(due, () -> {
                 if (writes) {
-                    count(seat == null ? move(client, item) : moveFan(client, seat), due, second.writes, second);
+                    count(move(client, item), due, second.writes, second);
                 } else {
-                    count(seat == null ? search(client, item) : searchFans(client, seat), due, second.searches, second);
+                    count(search(client, item), due, second.searches, second);
                 }
             });
         }
@@ -123,14 +113,6 @@ final class OpenLoad {
         double step = Math.copySign(world.random().nextDouble(STEP_DEGREES), -place.lat());
         String id = item.name().id() + "." + world.random().nextInt(namesPerItem);
         return client.client.put("movers", id, place.lat() + step, place.lon(), VALUE);
-    }
-
-    private CompletableFuture<?> moveFan(SimClient client, Point seat) {
-        return client.client.put("fans", "f" + world.random().nextInt(FANS), seat.lat(), seat.lon(), VALUE);
-    }
-
-    private static CompletableFuture<?> searchFans(SimClient client, Point seat) {
-        return client.client.search(Search.circle(seat.lat(), seat.lon(), 1000).nearest(10));
     }
 
     private CompletableFuture<?> search(SimClient client, Edit item) {

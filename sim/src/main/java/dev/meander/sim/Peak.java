@@ -42,7 +42,8 @@ import java.util.stream.Stream;
  *
  * <p>One thread cannot simulate 380,000 calls a second. So one call, one range and one client stand for {@code thinning} of
  * them, and their messages cost so many times more. What a server sends by the second keeps its true price. Servers are then
- * as busy as real ones and each range has its true load, but a call takes longer.
+ * as busy as real ones and each range has its true load, but a call takes longer. A crowd cannot be thinned so, since
+ * servers gather its writes and spread its ground by their true rates: see {@link Surge}.
  */
 final class Peak {
     private static final int CALLS_PER_SERVER = 950;
@@ -61,8 +62,6 @@ final class Peak {
     private static final int START_SECONDS = 3;
 
     private static final long LOAD_NANOS = 50 * MILLIS;
-    private static final double CROWD_SHARE = 0.4;
-    private static final int CROWD_RAMP_SECONDS = 20;
 
     /** Longer than a call's timeout. */
     private static final int DRAIN_SECONDS = 11;
@@ -99,7 +98,6 @@ final class Peak {
     private final World world;
     private final int thinning;
     private final int peak;
-    private final List<Edit> items;
     private final Map<Computer, RentedMachine> rented = new HashMap<>();
     private final List<Phase> phases = new ArrayList<>();
     private final List<Supplier<String>> timeline = new ArrayList<>();
@@ -118,7 +116,7 @@ final class Peak {
         List<Town> towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 10_000, 0))
                 .limit(servers)
                 .toList();
-        items = PresetRanges.restartWithEqualHomes(cluster, servers * GROUND_RANGES_PER_SERVER / thinning, towns);
+        List<Edit> items = PresetRanges.restartWithEqualHomes(cluster, servers * GROUND_RANGES_PER_SERVER / thinning, towns);
         world.runFor(4 * SECONDS);
         SimClient importer = cluster.addClient(options -> options);
         importer.write(items, _ -> {});
@@ -138,16 +136,13 @@ final class Peak {
         play("warming", 1, 2);
     }
 
-    private Settings settings() {
+    private static Settings settings() {
         return new Settings(Map.of(
                 Setting.MERGE_MS.key,
                 Long.toString(Setting.MERGE_MS.max),
                 Setting.RANGE_MAX_ITEMS.key,
                 "10000",
-                Setting.THREADS.key,
-                "3",
-                Setting.RANGE_HOT_WRITES.key,
-                Long.toString(new Settings(Map.of()).get(Setting.RANGE_HOT_WRITES) / thinning)));
+                Setting.THREADS.key, "3"));
     }
 
     /** A search, with its answer's packets, costs three times as much as its witness's ping. */
@@ -209,7 +204,6 @@ final class Peak {
             case "machine" -> loseMachine();
             case "cut" -> cutOffZone();
             case "zone" -> restartZone();
-            case "stadium" -> fillStadium();
             case "steps" -> List.of(1.5, 2.0, 2.5, 3.0).forEach(times -> play(times + " times", times, 5));
             case "past" -> {
                 play("8 times", 8, 8);
@@ -265,16 +259,6 @@ final class Peak {
         play("zone starts", 1, 25);
     }
 
-    private void fillStadium() {
-        Town stadium = new Town(world, requireNonNull(world.pick(items).place()), 500, 0);
-        List<Second> building = new ArrayList<>();
-        for (int i = 1; i <= CROWD_RAMP_SECONDS; i++) {
-            building.add(observe("stadium builds", load.offer(peak, stadium, CROWD_SHARE * i / CROWD_RAMP_SECONDS)));
-        }
-        phases.add(new Phase("stadium builds", building));
-        play("it stands", 10, () -> load.offer(peak, stadium, CROWD_SHARE));
-    }
-
     private List<Machine> zone() {
         return cluster.machines.stream()
                 .filter(machine -> machine.zone().equals("z2"))
@@ -293,13 +277,9 @@ final class Peak {
     }
 
     private void play(String phase, double times, int seconds) {
-        play(phase, seconds, () -> load.offer((int) (times * peak)));
-    }
-
-    private void play(String phase, int seconds, Supplier<Second> offer) {
         phases.add(new Phase(
                 phase,
-                Stream.generate(() -> observe(phase, offer.get()))
+                Stream.generate(() -> observe(phase, load.offer((int) (times * peak))))
                         .limit(seconds)
                         .toList()));
     }
