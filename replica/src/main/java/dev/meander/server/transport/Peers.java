@@ -379,7 +379,7 @@ public final class Peers {
                 distant,
                 peers.values().stream().anyMatch(this::isAsideFirst),
                 peers.values().stream()
-                        .filter(peer -> peer.node != services.node() && (isInTouch(peer) || peer.isShared(ticks)))
+                        .filter(this::wouldTakeWork)
                         .mapToLong(peer -> canLead(peer.node) ? peer.delayNanos : Starvation.MAX_DELAY_NANOS));
         if (starvation.isStraggling() && !was) {
             failedNanos = nowNanos;
@@ -388,6 +388,16 @@ public final class Peers {
         } else if (was && !starvation.isStraggling()) {
             LOG.info("this server takes leads and leases again");
         }
+    }
+
+    /**
+     * Those that share no range would only dilute a lost zone's share. Two followers are heard only once a beat of the log, so
+     * a short silence between them says nothing.
+     */
+    private boolean wouldTakeWork(Peer peer) {
+        return peer.node != services.node()
+                && host.sharesRangeWith(peer.node)
+                && (isInTouch(peer) || peer.isShared(ticks) || ticks - peer.heardTick > 2L * intervals.election());
     }
 
     /** One slow link may be the other server's fault. */
