@@ -46,9 +46,6 @@ public final class ClusterMap {
     /** A search that needs one range often needs the next few. */
     private static final int ROUTES_PER_WANTED_KEY = 8;
 
-    /** For each route. */
-    private static final int OUTLINE_NUMBERS = 6;
-
     /** The hints of all other routes are kept encoded, in a quarter of the memory. */
     private static final int MAX_DECODED = 2048;
 
@@ -384,23 +381,13 @@ public final class ClusterMap {
         }
         long since = request.getFeed() == feed ? request.getPosition() : 0;
         boolean awaited = since == 0 ? log.size() > PAGE : request.getWantedCount() > 0;
-        for (int i = 0; since != 0 && i < Math.min(PAGE, request.getLackingCount()); i++) {
-            // One that has been replaced since is in a later outline.
-            if (log.at(request.getLacking(i)) instanceof Route route) {
-                reply.addRanges(route.peek());
-            }
-        }
-        int room = awaited ? SHORT_PAGE : PAGE;
         for (MapLog.Entry entry : log.after(since)) {
             if (entry instanceof Listed listed) {
                 reply.addServers(listed.server);
-                continue;
-            } else if (request.getOutlined()) {
-                outline((Route) entry, reply);
             } else {
                 reply.addRanges(((Route) entry).peek());
             }
-            if (--room == 0) {
+            if (reply.getRangesCount() == (awaited ? SHORT_PAGE : PAGE)) {
                 reply.setPosition(entry.position).setMore(true);
                 break;
             }
@@ -409,43 +396,6 @@ public final class ClusterMap {
             addAhead(request, since == 0, reply);
         }
         return reply.build();
-    }
-
-    private static void outline(Route route, MapReply.Builder reply) {
-        reply.addOutline(route.position)
-                .addOutline(route.span.start().cell())
-                .addOutline(route.span.start().hash())
-                .addOutline(endMark(route))
-                .addOutline(route.generation)
-                .addOutline(leaderRank(route));
-    }
-
-    private static long leaderRank(Route route) {
-        return route.leader == 0 ? 0 : 1 + route.term;
-    }
-
-    private static long endMark(Route route) {
-        return (route.span.end().cell() + 31 * route.span.end().hash()) * 0x9E3779B97F4A7C15L >>> 29;
-    }
-
-    /**
-     * The positions of the routes in the reply's outline that this map may lack. A server hears of each change from several
-     * others, and so has only one of them decode and send it.
-     */
-    public List<Long> lacking(MapReply reply) {
-        List<Long> positions = new ArrayList<>();
-        for (int i = 0; i + OUTLINE_NUMBERS <= reply.getOutlineCount(); i += OUTLINE_NUMBERS) {
-            Key start = new Key(reply.getOutline(i + 1), reply.getOutline(i + 2));
-            Route known = routes.containing(start);
-            if (known == null
-                    || !known.span.start().equals(start)
-                    || endMark(known) != reply.getOutline(i + 3)
-                    || known.generation < reply.getOutline(i + 4)
-                    || leaderRank(known) < reply.getOutline(i + 5)) {
-                positions.add(reply.getOutline(i));
-            }
-        }
-        return positions;
     }
 
     /** What lets a client begin before it has all pages: the servers, and the routes that it waits for. */

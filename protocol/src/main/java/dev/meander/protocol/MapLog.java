@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The entries of a map, in the order of their last changes. */
 final class MapLog {
@@ -45,20 +44,9 @@ final class MapLog {
         removed = 0;
     }
 
-    /** Null if it has been removed. */
-    @Nullable
-    Entry at(long position) {
-        int found = search(position);
-        return found < 0 || entries.get(found).removed ? null : entries.get(found);
-    }
-
     /** A view. */
     Iterable<Entry> after(long position) {
-        return Iterables.filter(
-                entries.subList(Math.abs(search(position) + 1), entries.size()), entry -> !entry.removed);
-    }
-
-    private int search(long position) {
-        return Collections.binarySearch(Lists.transform(entries, entry -> entry.position), position);
+        int found = Collections.binarySearch(Lists.transform(entries, entry -> entry.position), position);
+        return Iterables.filter(entries.subList(Math.abs(found + 1), entries.size()), entry -> !entry.removed);
     }
 }

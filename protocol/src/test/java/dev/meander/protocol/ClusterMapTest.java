@@ -52,59 +52,6 @@ class ClusterMapTest {
     }
 
     @Test
-    void aFollowerOfOutlinesEndsWithTheNewestOfItsSourcesThoughTheyChangeBetweenItsPulls() {
-        for (int seed = 0; seed < 300; seed++) {
-            Random random = new Random(seed);
-            List<ClusterMap> sources = List.of(new ClusterMap(1), new ClusterMap(2), new ClusterMap(3));
-            MapReply[] last = new MapReply[sources.size()];
-            Arrays.fill(last, MapReply.getDefaultInstance());
-            ClusterMap follower = new ClusterMap(4);
-            ClusterMap all = new ClusterMap(5);
-            for (int generation = 1; generation <= 60; generation++) {
-                int start = 4 * random.nextInt(KEYS / 4);
-                RangeHint hint = hint(start, start + 4 * (1 + random.nextInt(2)), generation, 0, 0);
-                sources.get(random.nextInt(3)).learn(hint);
-                all.learn(hint);
-                int source = random.nextInt(3);
-                last[source] = pullOutline(sources.get(source), follower, last[source]);
-            }
-            for (int pull = 0; pull < 6; pull++) {
-                last[pull % 3] = pullOutline(sources.get(pull % 3), follower, last[pull % 3]);
-            }
-
-            assertThat(generations(follower)).as("seed %d", seed).isEqualTo(generations(all));
-        }
-    }
-
-    @Test
-    void anOutlineShowsOnlyNewerDescriptorsAndLeadersAsLacking() {
-        ClusterMap source = new ClusterMap(1);
-        ClusterMap follower = new ClusterMap(2);
-        for (int i = 0; i < 5; i++) {
-            follower.learn(hint(i, i + 1, 5, 7, 3));
-        }
-        List<RangeHint> newer = List.of(hint(0, 1, 6, 7, 3), hint(1, 2, 5, 8, 4));
-        newer.forEach(source::learn);
-        List.of(hint(2, 3, 5, 7, 3), hint(3, 4, 4, 7, 2), hint(4, 5, 5, 0, 0)).forEach(source::learn);
-
-        MapReply outline = pullOutline(source, follower, MapReply.getDefaultInstance());
-
-        assertThat(outline.getRangesList()).isEmpty();
-        assertThat(pullOutline(source, follower, outline).getRangesList()).isEqualTo(newer);
-    }
-
-    private static MapReply pullOutline(ClusterMap source, ClusterMap follower, MapReply last) {
-        MapReply reply = source.changesSince(MapRequest.newBuilder()
-                .setFeed(last.getFeed())
-                .setPosition(last.getPosition())
-                .setOutlined(true)
-                .addAllLacking(follower.lacking(last))
-                .build());
-        follower.learn(reply);
-        return reply;
-    }
-
-    @Test
     void theNewestLeaderAndTheNewestDescriptorAreKeptApart() {
         ClusterMap map = new ClusterMap(1);
         map.learn(hint(0, 10, 2, 7, 3));

@@ -159,13 +159,12 @@ final class Peak {
                 new Weight(message.getPeer().getFrame().isEmpty() ? 1 : thinning, isOfServers(message) ? 1 : thinning);
             case MAP_REPLY -> {
                 MapReply map = message.getMapReply();
-                int parts = map.getRangesCount() + map.getOutlineCount() / 6;
-                double routes = (double) parts / Math.max(1, parts + map.getServersCount());
+                double routes =
+                        (double) map.getRangesCount() / Math.max(1, map.getRangesCount() + map.getServersCount());
                 yield new Weight(1, 1 + routes * (thinning - 1));
             }
-            case MAP -> new Weight(1, message.getMap().getLackingCount() > 0 ? thinning : 1);
             case CONTROL -> new Weight(1, thinning);
-            case CONTROL_REPLY, RECOVERY, RECOVERY_REPLY, UPTIME, UPTIME_REPLY -> Weight.ONE;
+            case MAP, CONTROL_REPLY, RECOVERY, RECOVERY_REPLY, UPTIME, UPTIME_REPLY -> Weight.ONE;
             default -> new Weight(thinning, thinning);
         };
     }

@@ -1,6 +1,5 @@
 package dev.meander.server.cluster;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.MapRequest;
 import dev.meander.wire.Message;
@@ -16,8 +15,6 @@ import java.util.Objects;
  * Keeps the map fresh with no help from the control range, by pulling changes from three steady peers. One is the
  * next live server by id, so that every server is heard; the others are random, so that news takes few hops. Peers
  * are kept because a new one sends its whole map.
- *
- * <p>A peer sends only an outline of its changes, and the next pull asks for those that no other has brought by then.
  */
 final class Gossip {
     private static final int PEERS = 3;
@@ -37,9 +34,7 @@ final class Gossip {
 
     private static final class Peer {
         final long id;
-        MapReply last = MapReply.getDefaultInstance();
-        /** The last pull was made early, for what the one before had outlined. */
-        boolean early;
+        MapRequest next = MapRequest.getDefaultInstance();
         boolean waiting;
         long dueNanos;
         int failures;
@@ -81,12 +76,7 @@ final class Gossip {
         Server server = host.map().server(peer.id);
         if (server != null) {
             peer.waiting = true;
-            Message.Builder pull = Message.newBuilder()
-                    .setMap(MapRequest.newBuilder()
-                            .setFeed(peer.last.getFeed())
-                            .setPosition(peer.last.getPosition())
-                            .setOutlined(host.version().current() >= Protocol.SINCE_0_7)
-                            .addAllLacking(host.map().lacking(peer.last)));
+            Message.Builder pull = Message.newBuilder().setMap(peer.next);
             host.calls().call(server.getAddress(), pull, Timing.SILENCE, reply -> pulled(peer, reply));
         }
     }
@@ -106,12 +96,14 @@ final class Gossip {
         host.map().learn(reply);
         peer.failures = 0;
         inTouchUntilNanos = now + Timing.SILENCE;
-        peer.last = reply.toBuilder().clearRanges().clearServers().build();
-        peer.early = !peer.early && !reply.getMore() && !host.map().lacking(reply).isEmpty();
+        peer.next = MapRequest.newBuilder()
+                .setFeed(reply.getFeed())
+                .setPosition(reply.getPosition())
+                .build();
         if (reply.getMore() && host.map().isWhole()) {
             // A zone's loss changes every range, just as the loop has its elections to hold.
             peer.dueNanos = now;
-        } else if ((reply.getMore() || peer.early) && peers.contains(peer)) {
+        } else if (reply.getMore() && peers.contains(peer)) {
             pull(peer);
         }
     }
