@@ -1,0 +1,90 @@
+# The peak of 400 servers, in the simulator
+
+## The problem
+
+[The last run of 400 machines](full-size-run.md#the-run-1) failed calls for ten seconds after a zone's cut, and for fifteen after its restart. Nobody had traced that, and a run costs 900 core-hours.
+The simulator's large scenes had neither the real build's costs nor its hosts. So we wanted a model that fails as the machines did, before asking them again.
+
+## The model
+
+`sim/simulate peak SEED SERVERS CLIENTS THINNING SCENE...` (`Peak`, `RentedMachine`). A machine has three cores. Its prices come from [24 real ones](where-the-time-goes.md).
+
+| At the peak, shares of a core | Real | Model |
+|---|---|---|
+| The loop | 0.29 | 0.25 |
+| Queries | 0.14 | 0.13 |
+| The tunnel | 0.6 | 0.52 |
+
+Work costs less as a thread gets busier, down to half. It costs four times as much at a start, which fades over 18 CPU-seconds while compilers take 0.6 cores. Hosts take a tenth, and half from one machine in 25.
+A restarted server loads its ranges in about 12 s, where real ones with 15 million copies took 40.
+
+One thread simulates a few thousand calls a second, not 380,000. So **one call, one range and one client stand for 25**, and their messages cost 25 times as much. What a server sends by the second keeps its price.
+Servers are then as busy as real ones, but calls take longer, and messages that real servers would pack together do not meet.
+
+Our mistakes in building it:
+
+- **We first did not thin the clients.** With 108 of them, each made so few calls that no window ever bound, and every link was stale and had to be probed. That is a true model of 2,700 clients, and [fails more](#with-2700-clients).
+- The bytes of gossip about servers were multiplied too, and a ping cost as much as a search.
+- With fewer homes than servers, the planner split all of them during the scene.
+- **A crowd cannot be thinned.** Homes gather its writes once they come faster than a round trip, and the planner prices its writes by their number. At 400 servers the thinned stadium failed 22,779 of 456,000 calls, and its three servers never
+  got rid of it. We took the scene out, and do not know how much of that is real. `sim/simulate surge` has the true rates, but is too slow for 400 servers here.
+
+## Why calls failed after a zone's cut
+
+The first run of 48 servers failed as the machines had: "no majority", with the same few servers named again and again. Each was a starved one.
+
+1. With a zone away, the starved server is the only follower or the only witness of all its ranges. Its packets rise by half, and fill its tunnel.
+2. No window bounded them. A witness's pings pass none, and neither do the batches between servers. The gate sees nothing, since the queue is in the network.
+3. Its round trips pass a second, so leases end and no election does.
+4. Clients retry, and each retry pings the witness again. That keeps the queue full until the zone returns.
+5. Meanwhile it stepped aside, although [nobody was to do so](stragglers.md#a-return-when-a-zone-goes) while a zone is away. That rule counted every server that was in touch, and so the ten prompt recorders of pair reports. The lost zone was then under a quarter of them.
+
+### The rules
+
+| | Rule | Where |
+|---|---|---|
+| A | A witness that takes over 20 ms gets one ping at a time, which all the reads since the last one share | `Witnesses` |
+| B | Once a round trip between two servers takes 40 ms, they send three batches in each | `Peer.waitNanos` |
+| C | A read that has been refused calls its witness only for an answer | `GroundRead` |
+| D | A straggler is judged against its fellow voters alone | `Peers` |
+
+A and B are one idea: the further behind a server is, the fewer packets it gets for the same work.
+
+24 servers, three of which lose 55% of their time, with 24 clients and a thinning of 10. A zone is cut off for 12 s, in which there are 27,360 calls. One seed.
+
+| | Failed | Search p99, ms | Write p99, ms |
+|---|---|---|---|
+| Before | 810 | 8,575 | 9,087 |
+| A alone | 0 | 117 | 1,375 |
+| B alone | 0 | 261 | 2,447 |
+| Both | 0 | 62 | 1,335 |
+
+A also ended a known issue by itself: a client whose network is full sends under a tenth more messages for a search than a prompt one (`LateSearchCostTest`).
+
+D changed nothing among 24 servers, where few stepped aside. Among 400 it took the cut's failures from 79 to 14, on one seed.
+
+### With 2,700 clients
+
+The same three of 24 lose half of their time, with 108 clients and a thinning of 25. Failed calls of 10,944, for five seeds. All rows have A and B.
+
+| | |
+|---|---|
+| Nothing more | 573, 10, 0, 0, 0 |
+| **C** | 0, 0, 0, 0, 0 |
+| C, and a late server that has refused a call gets no retry for eight round trips | 0, 0, 0, 0, 6 |
+| Those two, and no probe while a witness's ping is on its way | 0, 565, 0, 0, 0 |
+
+The last two gained nothing that five seeds can show, and were reverted. The 565 say that the collapse is still within reach. Each client sends a late server a ping or two for each round trip whatever we do, and thousands of clients fill it with those.
+
+## Gossip of the map
+
+[Earlier](settling.md#left) we had calculated that sending generations first would save a third of gossip's processor time. We built it: a peer sends six numbers for each changed route, and the next pull asks for those that are still lacking.
+A map of 37,000 routes was then pulled from three peers in one thread, four times over.
+
+| | MB | CPU ms, in cold code | Warm |
+|---|---|---|---|
+| Whole routes | 13.7 | 462 | 252, 271, 280 |
+| Outlines first | 7.9 | 547 | 348, 354, 274 |
+
+It saves bytes and no time, since looking a route up and storing it cost more than decoding it. It was reverted. The model prices gossip by the byte, and would have told us the opposite.
+A change of every range thus costs a server about 0.3 s of its loop.
