@@ -93,11 +93,14 @@ class UpgradeScenarioTest {
         world.runFor(10 * SECONDS);
         cluster.network.lag(first.computer, 40 * MILLIS);
         first.start();
-        while (status().getProblemsCount() > 0) {
-            world.runFor(100 * MILLIS);
-        }
-        assertThat(notices()).containsExactly("Servers that are catching up after a start: n1.");
-        cluster.await("it to catch up", 120, first.host()::hasCaughtUp);
+        cluster.await("a notice", 10, () -> !notices().isEmpty());
+        assertThat(first.host().hasCaughtUp()).isFalse();
+        cluster.await("the notice to end", 120, () -> {
+            List<String> notices = notices();
+            assertThat(notices).isSubsetOf("Servers that are catching up after a start: n1.");
+            return notices.isEmpty();
+        });
+        assertThat(first.host().hasCaughtUp()).isTrue();
         cluster.network.lag(first.computer, -40 * MILLIS);
 
         next.loop().execute(() -> next.node().handOver(() -> next.stop(false)));
