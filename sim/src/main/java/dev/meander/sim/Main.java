@@ -51,8 +51,7 @@ public final class Main {
                     Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
             new Overload(numbers[0], numbers[1], numbers[2], numbers[3])
                     .run(List.of(args).subList(5, args.length), System.out);
-        } else if (command.matches(
-                "peak( \\d{1,6}){4}( (calm|cold|pause|machine|cut|zone|steps|past|timeline))+")) {
+        } else if (command.matches("peak( \\d{1,6}){4}( (calm|cold|pause|machine|cut|zone|steps|past|timeline))+")) {
             int[] numbers =
                     Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
             Peak.run(

@@ -116,7 +116,8 @@ final class Peak {
         List<Town> towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 10_000, 0))
                 .limit(servers)
                 .toList();
-        List<Edit> items = PresetRanges.restartWithEqualHomes(cluster, servers * GROUND_RANGES_PER_SERVER / thinning, towns);
+        List<Edit> items =
+                PresetRanges.restartWithEqualHomes(cluster, servers * GROUND_RANGES_PER_SERVER / thinning, towns);
         world.runFor(4 * SECONDS);
         SimClient importer = cluster.addClient(options -> options);
         importer.write(items, _ -> {});
@@ -142,7 +143,8 @@ final class Peak {
                 Long.toString(Setting.MERGE_MS.max),
                 Setting.RANGE_MAX_ITEMS.key,
                 "10000",
-                Setting.THREADS.key, "3"));
+                Setting.THREADS.key,
+                "3"));
     }
 
     /** A search, with its answer's packets, costs three times as much as its witness's ping. */

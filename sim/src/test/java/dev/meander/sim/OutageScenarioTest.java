@@ -476,7 +476,8 @@ class OutageScenarioTest {
             stage.world.runFor(100 * MILLIS);
         }
 
-        assertThat(cutOff[0].node().counters().getOrDefault("elections_won", 0L)).isEqualTo(elections);
+        assertThat(cutOff[0].node().counters().getOrDefault("elections_won", 0L))
+                .isEqualTo(elections);
     }
 
     private void assertWritesGoOnBesideAnIsolatedLeader(BiConsumer<Key, Machine> beforeTheCut) {

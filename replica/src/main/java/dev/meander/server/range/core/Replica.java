@@ -427,7 +427,8 @@ public final class Replica implements Member {
     }
 
     public void receive(Message message) {
-        if (message.type == RaftMessage.Type.CAMPAIGN_NOW && (isStalledForRows() || isQuarantined() || pairGate.wouldStayShut())) {
+        if (message.type == RaftMessage.Type.CAMPAIGN_NOW
+                && (isStalledForRows() || isQuarantined() || pairGate.wouldStayShut())) {
             // It could serve nothing until its rows are in, or would only hand the lead back.
             decline(message);
             return;
