@@ -96,15 +96,16 @@ class LookupScenarioTest {
         Stage stage = splitStage(seed, 5);
         index(stage);
         for (int round = 0; round < 16; round++) {
-            stage.save(put(bike(round), WEST, "u0"));
-            long began = stage.world.now();
             stage.save(put(bike(round), WEST, "u1"));
-            long writeNanos = stage.world.now() - began;
             Machine leader = stage.leader(bike(round).stored().homeKey());
             boolean[] ended = {false};
             List<Edit> edits = changes(bike(round));
             stage.client.write(List.of(edits.get(round % edits.size())), _ -> ended[0] = true);
-            stage.world.runFor(stage.world.between(writeNanos / 4, writeNanos));
+            long written = entriesWritten(leader);
+            while (!ended[0] && entriesWritten(leader) == written) {
+                stage.world.runFor(MILLIS / 10);
+            }
+            stage.world.runFor(stage.world.between(1, 3 * MILLIS));
             leader.stop(true);
             stage.cluster.await("the write", 30, () -> ended[0]);
             leader.start();
@@ -277,6 +278,10 @@ class LookupScenarioTest {
                 Edit.put(name, EAST),
                 put(name, EAST, "u3"),
                 new Edit(name, null, 0, Condition.NONE));
+    }
+
+    private static long entriesWritten(Machine machine) {
+        return machine.node().counters().getOrDefault("index_entries_written", 0L);
     }
 
     private static void keepMoving(Stage stage, Name name, boolean[] stopped) {
