@@ -167,8 +167,9 @@ public final class Gate {
         return nowNanos - shedNanos < BURST_NANOS;
     }
 
+    /** Like other jobs, pages are allowed a burst unless the thread is refusing. */
     public boolean arePagesBehind(long nowNanos) {
-        return !pages.isEmpty() && nowNanos - pageQueuedNanos >= TARGET_NANOS;
+        return !pages.isEmpty() && nowNanos - pageQueuedNanos >= (isShedding(nowNanos) ? TARGET_NANOS : BURST_NANOS);
     }
 
     /** The share of the thread's time that clients have had, 0 to 1. */

@@ -88,6 +88,16 @@ class ReadQueueTest {
     }
 
     @Test
+    void aBurstOfPagesRefusesNoLargeAnswer() {
+        queue.submitPage(read("page", 250), caller);
+        host.now += 400_000_000;
+        assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
+
+        host.now += 100_000_000;
+        assertThat(queue.hasRoomForLargeAnswer(host.now)).isFalse();
+    }
+
+    @Test
     void aServerThatLoadsItsRangesRefusesAStandingBacklogLikeAnyOther() {
         queue.warming(host.now);
         submit(19_000);

@@ -27,6 +27,10 @@ public final class OverloadDetector {
     private long answered;
     private long shed;
     private long excusedUntilNanos = Long.MIN_VALUE;
+
+    /** For how long calls have waited while servers answered, and for how long of that without an excuse. */
+    private int standingPeriods;
+
     private int backedUpPeriods;
     private long overloadedUntilNanos = Long.MIN_VALUE;
 
@@ -35,8 +39,18 @@ public final class OverloadDetector {
         answered += calls;
     }
 
-    /** A server has just come back, or is needed though it is still cold. So the backlog may be that of its absence. */
+    /**
+     * A server has just come back, so the backlog may be that of its absence. Not so one that has long stood while others
+     * answered: among hundreds of overloaded servers, one is silent for a moment all the time.
+     */
     void cameBack(long now) {
+        if (standingPeriods < PERIODS + CATCH_UP_NANOS / PERIOD_NANOS) {
+            neededCold(now);
+        }
+    }
+
+    /** A server is needed though it is still cold. */
+    void neededCold(long now) {
         excusedUntilNanos = now + CATCH_UP_NANOS;
     }
 
@@ -64,7 +78,8 @@ public final class OverloadDetector {
         int waiting = reads + writes;
         if (now >= periodEndNanos) {
             boolean watched = now < periodEndNanos + PERIOD_NANOS / 2;
-            backedUpPeriods = watched && answered > 0 && !isCatchingUp(now) && waiting > 0 ? backedUpPeriods + 1 : 0;
+            standingPeriods = watched && answered > 0 && waiting > 0 ? standingPeriods + 1 : 0;
+            backedUpPeriods = standingPeriods > 0 && !isCatchingUp(now) ? backedUpPeriods + 1 : 0;
             boolean begins = backedUpPeriods >= PERIODS && waiting >= waitingEarlier && 2L * waiting >= answered;
             if (begins || (isShedding(now) && ANSWERED_PER_SHED * shed > answered)) {
                 overloadedUntilNanos = now + CALM_NANOS;

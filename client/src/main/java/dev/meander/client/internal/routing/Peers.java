@@ -468,7 +468,7 @@ public final class Peers {
         if (peer.isCold()) {
             peer.reads.beWary(now);
             if (peer.reads.inFlight(now) > 0) {
-                overload.cameBack(now);
+                overload.neededCold(now);
             }
         }
         peer.warmthNanos = now;

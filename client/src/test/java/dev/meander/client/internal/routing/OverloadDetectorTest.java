@@ -30,6 +30,16 @@ class OverloadDetectorTest {
         assertThat(run(30, 300, 0)).isFalse();
     }
 
+    @Test
+    void serversThatKeepComingBackExcuseABacklogOnlyForSomeSeconds() {
+        for (int second = 0; second < 15; second++) {
+            detector.cameBack(now);
+            assertThat(run(1, 1000, 500) && second < 8).isFalse();
+        }
+
+        assertThat(detector.isShedding(now)).isTrue();
+    }
+
     /** Whether it sheds at the end. */
     private boolean run(int seconds, int waiting, int shedPerSecond) {
         for (int step = 0; step < 10 * seconds; step++) {
