@@ -142,6 +142,8 @@ public final class Window {
     }
 
     /**
+     * To be called on every tick.
+     *
      * @param waitedNanos the age of the oldest write in the queue, or 0
      * @param idleNanos about what a write takes with none ahead of it
      * @param explainedNanos the longest wait that a failure explains
