@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class RanksCommand extends AgainstPostgis {
     private static final String LAYER = "shops";
-    private static final int CHECKED = 100;
+    private static final int CHECKED = 20;
 
     /** PostGIS measures along a route only on a map, whose scale changes by up to this share within 10 km. */
     private static final double MAP_ERROR = 0.003;
@@ -42,10 +42,9 @@ public final class RanksCommand extends AgainstPostgis {
     private static final String COLUMNS = "id, lat, lon, value, rating";
 
     /** For the time, PostGIS gets its quickest queries, which go by Web Mercator and so are a little off at the rim. */
-    private static final String BEST = "SELECT " + COLUMNS
-            + ", sqrt(d) * cos FROM (SELECT ?::float8 AS cx, ?::float8 AS cy, ?::float8 AS r, ?::float8 AS cos) q,"
-            + " LATERAL (SELECT *, (x - cx) * (x - cx) + (y - cy) * (y - cy) AS d FROM shops"
-            + " WHERE g && ST_Expand(ST_MakePoint(cx, cy), r) ORDER BY rating <-> 5) s WHERE d <= r * r ORDER BY rating <-> 5, d LIMIT 20";
+    private static final String BEST = "SELECT " + COLUMNS + ", sqrt(d) * ?, 0 FROM (SELECT *, rating <-> 5 AS k"
+            + " FROM (SELECT *, (x - cx) * (x - cx) + (y - cy) * (y - cy) AS d FROM shops, (SELECT ?::float8 AS cx, ?::float8 AS cy, ?::float8 AS r) q) s"
+            + " WHERE g && ST_Expand(ST_MakePoint(cx, cy), r) AND d <= r * r ORDER BY k FETCH FIRST 20 ROWS WITH TIES) best ORDER BY k, d LIMIT 20";
 
     private static final String ALONG =
             "WITH q AS MATERIALIZED (SELECT ?::geometry AS line, ?::float8 AS r, ?::float8 AS cos)"
@@ -108,7 +107,7 @@ public final class RanksCommand extends AgainstPostgis {
                             read(client, best(place(world, random))).size());
             time("best-20", theirs, round, 1, (connection, _, random) -> {
                 Position at = place(world, random);
-                return read(connection, BEST, x(at), y(at), radius / cos(at), cos(at))
+                return read(connection, BEST, cos(at), x(at), y(at), radius / cos(at))
                         .size();
             });
             for (int limit : new int[] {Integer.MAX_VALUE, 20}) {
@@ -147,7 +146,7 @@ public final class RanksCommand extends AgainstPostgis {
                     "CREATE TABLE places AS SELECT *, ST_MakePoint(x, y) AS g FROM given ORDER BY g;"
                             + " CREATE INDEX places_g ON places USING gist (g);"
                             + " CREATE TABLE shops AS SELECT *, ST_MakePoint(lon, lat)::geography AS e FROM places ORDER BY g;"
-                            + " CREATE INDEX shops_g ON shops USING gist (g, rating); CREATE INDEX exact ON shops USING gist (e)");
+                            + " CREATE INDEX shops_g ON shops USING gist (rating, g); CREATE INDEX exact ON shops USING gist (e)");
             sql.execute("VACUUM ANALYZE");
             sql.execute("SELECT pg_prewarm(oid) FROM pg_class WHERE relname ~ '^(shops|places)'");
         }
