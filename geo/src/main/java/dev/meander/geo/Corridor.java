@@ -95,11 +95,7 @@ public final class Corridor implements Area {
 
     /** For a position that it contains. */
     public Offset offsetOf(double lat, double lon) {
-        S2Point point = Geo.point(lat, lon);
-        Polyline.Walk walk = line.walk();
-        double chord = walk.nearest(point, reach);
-        int edge = walk.firstWithin(point, chord + Polygon.EDGE_RADIANS);
-        return new Offset(Math.min(radiusMeters, meters(chord)), line.metersTo(Math.max(0, edge), point));
+        return gauge().offsetOf(lat, lon);
     }
 
     /** For one thread. */
@@ -224,6 +220,13 @@ public final class Corridor implements Area {
         /** Exactly as {@link Corridor#contains}. */
         public boolean contains(double atLat, double atLon) {
             return walk.firstWithin(Geo.point(atLat, atLon), reach) >= 0;
+        }
+
+        /** Exactly as {@link Corridor#offsetOf}, and quicker if the position before was near. It needs no box. */
+        public Offset offsetOf(double atLat, double atLon) {
+            S2Point point = Geo.point(atLat, atLon);
+            double chord = walk.nearest(point, reach);
+            return new Offset(Math.min(radiusMeters, meters(chord)), line.metersTo(walk.nearestEdge(point), point));
         }
 
         /** The edges that it has measured so far, of about 10 ns each. */

@@ -20,6 +20,9 @@ final class Polyline {
     /** Nor do ends within 60 m of being opposite give a sound one. */
     private static final double LEAST_FROM_ANTIPODE = 1e-5;
 
+    /** Passes of the route whose distances differ by less count as equally near. */
+    private static final double AS_NEAR = Polygon.EDGE_RADIANS;
+
     /** More than the rounding of a ball. */
     private static final double MARGIN = 1e-14;
 
@@ -126,6 +129,11 @@ final class Polyline {
         /** The last edge that was near enough. The next point is often near it too. */
         private int lucky;
 
+        /** While it looks for the nearest edge: the least distance so far, and whether two edges have about that. */
+        private double least;
+
+        private boolean tied;
+
         private long edgesMeasured;
 
         long edgesMeasured() {
@@ -158,23 +166,35 @@ final class Polyline {
 
         /** The distance to the route, if that is less than the most. */
         double nearest(S2Point point, double most) {
-            return nearest(point, most, 0, size);
+            least = Math.min(most, Math.sqrt(squaredToEdge(lucky, point)));
+            tied = false;
+            approach(point, 0, size);
+            return least;
         }
 
-        private double nearest(S2Point point, double most, int from, int to) {
+        /** After {@link #nearest}, with the same point: the first edge that is as near, to within {@link #AS_NEAR}. */
+        int nearestEdge(S2Point point) {
+            return tied ? Math.max(0, firstWithin(point, least + AS_NEAR)) : lucky;
+        }
+
+        private void approach(S2Point point, int from, int to) {
             if (to - from == 1) {
                 edgesMeasured++;
-                double squared = squaredToEdge(from, point);
-                return squared < square(most) ? Math.sqrt(squared) : most;
+                double squared = from == lucky ? Double.POSITIVE_INFINITY : squaredToEdge(from, point);
+                if (squared <= square(least + 2 * AS_NEAR)) {
+                    double distance = Math.sqrt(squared);
+                    tied = distance >= least - 2 * AS_NEAR;
+                    lucky = distance < least ? from : lucky;
+                    least = distance < least ? distance : least;
+                }
+                return;
             }
             int half = (from + to) >>> 1;
-            if (isBeyond(half, point, most)) {
-                return most;
+            if (!isBeyond(half, point, least + 2 * AS_NEAR)) {
+                boolean isAhead = dot(EDGE * half + START, point, EDGE * half + HEADING) > 0;
+                approach(point, isAhead ? half : from, isAhead ? to : half);
+                approach(point, isAhead ? from : half, isAhead ? half : to);
             }
-            boolean isAhead = dot(EDGE * half + START, point, EDGE * half + HEADING) > 0;
-            return isAhead
-                    ? nearest(point, nearest(point, most, half, to), from, half)
-                    : nearest(point, nearest(point, most, from, half), half, to);
         }
     }
 

@@ -53,6 +53,7 @@ class CorridorTest {
             List<Position> route = route(places, scale);
             double radius = Math.min(9e6, scale * places.random.nextDouble(2));
             Corridor corridor = Corridor.decode(ByteBuffer.wrap(new Corridor(route, radius).encoded()));
+            Corridor.Gauge used = corridor.gauge();
             for (int i = 0; i < 10; i++) {
                 Position at = beside(places, route, radius * places.random.nextDouble(2));
                 double meters = IntStream.range(0, route.size() - 1)
@@ -66,6 +67,9 @@ class CorridorTest {
                 }
                 if (corridor.contains(at.lat(), at.lon())) {
                     Corridor.Offset offset = corridor.offsetOf(at.lat(), at.lon());
+                    assertThat(used.offsetOf(at.lat(), at.lon()))
+                            .as("seed %d", seed)
+                            .isEqualTo(offset);
                     assertThat(offset.distanceMeters()).as("seed %d", seed).isCloseTo(meters, within(1e-4));
                     assertThat(walk(route, offset.alongMeters()).angle(Places.point(at)) * Geo.EARTH_RADIUS_METERS)
                             .as("seed %d", seed)

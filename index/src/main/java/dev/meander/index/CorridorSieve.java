@@ -5,8 +5,9 @@ import dev.meander.geo.Polygon;
 
 /** A sieve for the ground along a route. It judges rows by their rounded points, and reads only those at the very rim. */
 final class CorridorSieve extends Sieve {
+    static final int EDGES_PER_WORK = 64;
+
     private static final int WORK = 8;
-    private static final int EDGES_PER_WORK = 64;
 
     private final Corridor.Gauge gauge;
     private long edgesCounted;

@@ -31,9 +31,24 @@ final class RankedSearch {
     /** In blocks that are taken whole. After this much the page ends with its batch. */
     private static final int MAX_WORK = 4096;
 
-    /** A child that has yet to be read, and the best that a row of it can be. */
+    /** Only a shape with a great many edges in one place takes so much. The client then reads it in pages, which can end at any block. */
+    private static final int MAX_BATCH_WORK = 32 * MAX_WORK;
+
+    /**
+     * A child that has yet to be read, and the best that a row of it can be.
+     *
+     * @param rows unless 0, it is a block of this hit, and these of its rows count and are left
+     */
     private record Unread(
-            double rank, double meters, Source source, Branch parent, int slot, boolean straddles, boolean inside)
+            double rank,
+            double meters,
+            Source source,
+            Branch parent,
+            int slot,
+            boolean straddles,
+            boolean inside,
+            int hit,
+            long rows)
             implements Comparable<Unread> {
         @Override
         public int compareTo(Unread other) {
@@ -70,7 +85,6 @@ final class RankedSearch {
 
     private final Vicinity area;
     private final Circle circle;
-    private final @Nullable Corridor corridor;
     private final Corridor.@Nullable Gauge gauge;
     private final @Nullable Order order;
     private final long[] sketchName;
@@ -97,9 +111,9 @@ final class RankedSearch {
     RankedSearch(Search search, Vicinity area, Kernels kernels, Hits hits, SpanSet answered) {
         this.area = area;
         this.circle = area.circle();
-        this.corridor =
-                area instanceof ClippedCircle clipped && clipped.shape() instanceof Corridor along ? along : null;
-        this.gauge = corridor == null ? null : corridor.gauge();
+        this.gauge = area instanceof ClippedCircle clipped && clipped.shape() instanceof Corridor along
+                ? along.gauge()
+                : null;
         this.order = search.order();
         this.sketchName = order == null ? new long[0] : Sketches.name(order.entry(), 0);
         this.nameHash = order == null ? 0 : Attributes.nameHash(order.entry(), 0);
@@ -122,6 +136,14 @@ final class RankedSearch {
         return whole;
     }
 
+    boolean gaveUp() {
+        return work() > MAX_BATCH_WORK;
+    }
+
+    private long work() {
+        return work + selection.work() + (gauge == null ? 0 : gauge.edgesMeasured() / CorridorSieve.EDGES_PER_WORK);
+    }
+
     private boolean openAll(Survey survey, List<Span> covering) {
         long rows = 0;
         for (Span covered : covering) {
@@ -130,7 +152,7 @@ final class RankedSearch {
                     drain();
                     rows = 0;
                 }
-                if (work + selection.work() >= MAX_WORK) {
+                if (work() >= MAX_WORK) {
                     return false;
                 }
                 GroundIndex index = part.index();
@@ -150,13 +172,19 @@ final class RankedSearch {
     }
 
     private void drain() {
-        for (Unread next = queue.poll(); next != null && !isBeaten(next.rank, next.meters); next = queue.poll()) {
+        for (Unread next = queue.poll();
+                next != null && !isBeaten(next.rank, next.meters) && !gaveUp();
+                next = queue.poll()) {
             if (isLaterInPile(next) || selection.rulesOut(next.parent, next.slot)) {
                 continue;
             }
-            switch (next.parent.children[next.slot]) {
-                case Branch branch -> open(next.source, branch, next.straddles, next.inside);
-                case Block block -> read(next, block);
+            Node child = next.parent.children[next.slot];
+            if (child instanceof Branch branch) {
+                open(next.source, branch, next.straddles, next.inside);
+            } else if (next.rows == 0) {
+                read(next, (Block) child);
+            } else {
+                take(next, next.hit, next.rows & mayBeatLast((Block) child));
             }
         }
         queue.clear();
@@ -199,7 +227,9 @@ final class RankedSearch {
                             branch,
                             slot,
                             RowSets.has(straddling, slot),
-                            inside || sieve.holds(branch.boxes, slot)));
+                            inside || sieve.holds(branch.boxes, slot),
+                            0,
+                            0));
                 }
             }
         }
@@ -229,7 +259,7 @@ final class RankedSearch {
     }
 
     private Corridor.Offset offsetOf(double lat, double lon) {
-        return corridor != null ? corridor.offsetOf(lat, lon) : new Corridor.Offset(circle.distanceMeters(lat, lon), 0);
+        return gauge != null ? gauge.offsetOf(lat, lon) : new Corridor.Offset(circle.distanceMeters(lat, lon), 0);
     }
 
     private void read(Unread at, Block block) {
@@ -245,13 +275,19 @@ final class RankedSearch {
         }
         noteRepeats(at.source.index());
         hits.append(layer, block);
-        while (rows != 0) {
-            // Rows that look best go first, so that the others need not be read.
-            long next = seemBest(block, rows);
-            for (long rest = next; rest != 0; rest &= rest - 1) {
-                offer(layer, block, Long.numberOfTrailingZeros(rest));
-            }
-            rows &= ~next & mayBeatLast(block);
+        take(at, hits.size - 1, rows);
+    }
+
+    /** Offers the rows that look best. The others wait for their turn, which for most never comes. */
+    private void take(Unread at, int hit, long rows) {
+        long next = seemBest(hits.blocks[hit], rows);
+        double rank = Order.LAST;
+        for (long rest = next; rest != 0; rest &= rest - 1) {
+            rank = offer(hit, Long.numberOfTrailingZeros(rest));
+        }
+        if (rows != next) {
+            queue.add(new Unread(
+                    Math.nextUp(rank), at.meters, at.source, at.parent, at.slot, false, true, hit, rows ^ next));
         }
     }
 
@@ -272,7 +308,7 @@ final class RankedSearch {
                         : ~Sketches.above(sketch, column, code));
     }
 
-    /** Some of these rows, and at least one. */
+    /** Some of these rows, and at least one. Each has a lesser rank than any of the others. */
     private long seemBest(Block block, long rows) {
         long[] sketch = block.sketch;
         int column = order == null ? -1 : Sketches.find(sketch, sketchName);
@@ -296,7 +332,9 @@ final class RankedSearch {
         }
     }
 
-    private void offer(Layer layer, Block block, int row) {
+    /** Returns its rank by the field. */
+    private double offer(int hit, int row) {
+        Block block = hits.blocks[hit];
         double rank = Order.LAST;
         int rest = 0;
         byte[] attributes = block.attributes;
@@ -309,17 +347,18 @@ final class RankedSearch {
             rest = order.rest(attributes, at);
         }
         if (order != null && isBeaten(rank, 0)) {
-            return;
+            return rank;
         }
         Corridor.Offset offset = offsetOf(block.lat(row), block.lon(row));
         Ranked ranked = new Ranked(
                 order == null ? offset.alongMeters() : rank,
                 rest,
-                new Pile(hits, hits.size - 1, 1L << row, offset.distanceMeters()),
-                new Name(layer, block, row));
+                new Pile(hits, hit, 1L << row, offset.distanceMeters()),
+                new Name(hits.layers[hit], block, row));
         if (last == null || ranked.compareTo(last) < 0) {
             keep(ranked);
         }
+        return rank;
     }
 
     /** Each name by its best copy. */

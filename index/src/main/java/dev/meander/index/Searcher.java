@@ -91,9 +91,9 @@ public final class Searcher {
                 SharedKey.cut(search, found);
             }
         } else if (!search.isNearest()) {
-            found.pageFull = !new RankedSearch(search, vicinity(search), kernels, found.hits, found.answered)
-                    .run(new Survey(ground), covering);
-            found.gaveUp = found.hits.bytes() > MAX_NEAREST_BYTES;
+            RankedSearch ranked = new RankedSearch(search, vicinity(search), kernels, found.hits, found.answered);
+            found.pageFull = !ranked.run(new Survey(ground), covering);
+            found.gaveUp = ranked.gaveUp() || found.hits.bytes() > MAX_NEAREST_BYTES;
         } else {
             NearestSearch nearest =
                     new NearestSearch(search, vicinity(search), kernels, candidates, found.hits, found.answered);

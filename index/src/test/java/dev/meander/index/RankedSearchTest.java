@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +120,25 @@ class RankedSearchTest {
         QueryReply.Builder reply = search(ranges, GLOBE, "price", 20, vain);
         assertThat(reply.getPageFull()).isTrue();
         assertThat(reply.getAnsweredList()).isNotEmpty();
+    }
+
+    @Test
+    void aRouteThatPassesOnePlaceThousandsOfTimesIsLeftToPagesThatEndSoon() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 10_000; i++) {
+            ranges.put(Item.of("l", "id" + i, 48 + i % 100 * 1e-4, 11 + Math.floor(i / 100.0) * 1e-4, 1, 0));
+        }
+        List<Position> toAndFro = IntStream.range(0, Corridor.MAX_VERTICES)
+                .mapToObj(i -> new Position(47 + 2 * (i % 2), 11.005))
+                .toList();
+        Corridor narrow = new Corridor(toAndFro, 100);
+
+        assertThat(search(ranges, new ClippedCircle(GLOBE, narrow), "", 1000, QueryRequest.newBuilder())
+                        .hasGaveUpAtM())
+                .isTrue();
+        QueryReply.Builder page = QueryReply.newBuilder();
+        searcher.search(QueryRequest.getDefaultInstance(), narrow, ranges.ground(ALL), page);
+        assertThat(items(page)).hasSizeLessThan(3 * Block.MAX_ROWS);
     }
 
     private QueryReply.Builder search(

@@ -97,10 +97,11 @@ public final class Row {
     /** As {@link #addAll}, for rows that have their attributes if there is an order. Distances are from any corridor's route. */
     public static void addRanked(
             Chunk chunk, Circle centre, @Nullable Corridor corridor, @Nullable Order order, List<Row> into) {
+        Corridor.Gauge gauge = corridor == null ? null : corridor.gauge();
         for (RowGroup rows = chunk.rows(); rows.next(); ) {
-            Corridor.Offset offset = corridor == null
+            Corridor.Offset offset = gauge == null
                     ? new Corridor.Offset(centre.distanceMeters(rows.lat(), rows.lon()), Double.NaN)
-                    : corridor.offsetOf(rows.lat(), rows.lon());
+                    : gauge.offsetOf(rows.lat(), rows.lon());
             Row row = new Row(chunk, rows, offset.distanceMeters());
             if (order == null) {
                 row.standing = new Standing(offset.alongMeters(), 0, offset.alongMeters());
