@@ -85,6 +85,32 @@ class RankedScenarioTest {
         stage.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void theBestOfSeveralServersAreMerged(long seed) {
+        Stage stage = new Stage(seed, 6, Map.of());
+        List<Point> places = List.of(new Point(45, 10), new Point(45, 11));
+        for (int i = 0; i < 10; i++) {
+            put(stage, i, places.get(i % 2));
+        }
+        Key border = new Key(Math.max(places.getFirst().cell(), places.getLast().cell()), 0);
+        stage.split(border);
+        stage.world.runFor(3 * SECONDS);
+        var holders = stage.cluster.holders(stage.cluster.rangeOf(border));
+        stage.place(
+                new Key(border.cell() - 1, 0),
+                stage.cluster.running().stream()
+                        .filter(machine -> !holders.contains(machine))
+                        .toList());
+
+        assertThat(stage.client
+                        .readNow(first(3, new Area.Circle(places.getFirst(), 1e5), "-n"))
+                        .hits())
+                .map(hit -> hit.item().fields().get("n"))
+                .containsExactly(9.0, 8.0, 7.0);
+        stage.finish();
+    }
+
     @Test
     void ordersAndRoutesAreRefusedUntilTheClusterIsUpgraded() {
         Stage stage = Stage.atVersion(4, 1, 3, Map.of());

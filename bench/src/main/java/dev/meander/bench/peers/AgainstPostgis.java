@@ -128,8 +128,8 @@ abstract class AgainstPostgis implements Callable<Integer> {
         }
     }
 
-    /** A few connections send so many calls at a time, or many send one. Round 0 only warms up. */
-    final <C> void time(String trial, Store<C> store, int round, int depth, Asker<C> asker) {
+    /** So many connections each make so many calls at a time. Round 0 only warms up. */
+    final <C> void time(String trial, Store<C> store, int round, int connections, int depth, Asker<C> asker) {
         CpuMeter server = new CpuMeter(store.processes);
         CpuMeter client = new CpuMeter(() -> List.of(ProcessHandle.current()));
         server.microsSinceLastCall();
@@ -139,7 +139,7 @@ abstract class AgainstPostgis implements Callable<Integer> {
         LongAdder found = new LongAdder();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Future<?>> running = new ArrayList<>();
-            for (C connection : store.connections.subList(0, depth == 1 ? Trial.SINGLES : Trial.PIPELINES)) {
+            for (C connection : store.connections.subList(0, connections)) {
                 SplittableRandom random = new SplittableRandom(round * 10_000L + depth * 100L + running.size());
                 running.add(threads.submit(() -> {
                     while (System.nanoTime() - start < seconds * 1e9) {

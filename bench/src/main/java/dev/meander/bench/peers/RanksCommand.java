@@ -102,21 +102,24 @@ public final class RanksCommand extends AgainstPostgis {
                     "best-20",
                     ours,
                     round,
+                    Trial.SINGLES,
                     1,
                     (client, _, random) ->
                             read(client, best(place(world, random))).size());
-            time("best-20", theirs, round, 1, (connection, _, random) -> {
+            time("best-20", theirs, round, Trial.SINGLES, 1, (connection, _, random) -> {
                 Position at = place(world, random);
                 return read(connection, BEST, cos(at), x(at), y(at), radius / cos(at))
                         .size();
             });
             for (int limit : new int[] {Integer.MAX_VALUE, 20}) {
+                // Servers refuse large answers while many wait.
+                int connections = limit == 20 ? Trial.SINGLES : Trial.PIPELINES;
                 String trial = limit == 20 ? "along-20" : "along";
-                time(trial, ours, round, 1, (client, _, random) -> {
+                time(trial, ours, round, connections, 1, (client, _, random) -> {
                     Search all = along(route(world, random));
                     return read(client, limit == 20 ? all.limit(limit) : all).size();
                 });
-                time(trial, theirs, round, 1, (connection, _, random) -> {
+                time(trial, theirs, round, connections, 1, (connection, _, random) -> {
                     List<Position> route = route(world, random);
                     double cos = cos(route.getFirst());
                     return read(connection, ALONG, onMap(route), width / cos, cos, limit)

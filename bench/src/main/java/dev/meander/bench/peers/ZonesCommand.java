@@ -80,17 +80,20 @@ public final class ZonesCommand extends AgainstPostgis {
         long wrong = check(ours.connections().getFirst(), theirs.connections().getFirst(), zones, all);
         for (int round = 0; round <= lastRound; round++) {
             for (int depth : List.of(DEPTH, 1)) {
+                int connections = depth == 1 ? Trial.SINGLES : Trial.PIPELINES;
                 String trial = depth == 1 ? "single" : "pipelined";
                 time(
                         trial,
                         ours,
                         round,
+                        connections,
                         depth,
                         (client, calls, random) -> size(lookUp(client, draw(zones, random, calls))));
                 time(
                         trial,
                         theirs,
                         round,
+                        connections,
                         depth,
                         (connection, calls, random) -> size(lookUp(connection, draw(zones, random, calls))));
             }
