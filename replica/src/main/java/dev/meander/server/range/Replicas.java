@@ -421,6 +421,7 @@ public final class Replicas {
         rollback.tick(now);
         syncMonitor.tick();
         logBudget.tick();
+        batcher.setFeedsStraggler(peers.hasStraggler());
         boolean all = !peers.tick(now) || turn;
         if (all || stirring) {
             stirring = false;

@@ -254,6 +254,11 @@ public final class Peers {
         return peer != null && peer.straggling;
     }
 
+    /** Whether a server that shares a range with this one has last said so. It may be silent for seconds at a time. */
+    public boolean hasStraggler() {
+        return peers.values().stream().anyMatch(peer -> peer.straggling && peer.isShared(ticks));
+    }
+
     /** Whether a server has failed so lately that the writes which it held up may still be in the queues. */
     public boolean isCatchingUp() {
         return catchingUp;

@@ -10,7 +10,8 @@ import java.util.concurrent.Executor;
  * Says when a server's leaders propose their writes: with the next round, which is whatever has gathered during the last one. Messages
  * leave as soon as the loop has no more work, and a sync starts as soon as the last one has ended.
  *
- * <p>An operator whose packets are dear may set a period. While writes overlap, leaders then propose only at its multiples on the version
+ * <p>There are two reasons for a period. An operator whose packets are dear may set one. And a straggler must log and apply each entry
+ * by itself, so it catches up sooner on fewer. While writes overlap, leaders then propose only at the period's multiples on the version
  * clock, which all servers share. So a server's entries, its peers' and their replies travel in a few large batches.
  */
 public final class ProposalBatcher {
@@ -18,10 +19,13 @@ public final class ProposalBatcher {
     /** One overlap every 4 ms. With fewer, waiting would gather nothing. */
     private static final double CROWDED_OVERLAPS = 8;
 
+    private static final long STRAGGLER_PERIOD_MICROS = 8000;
+
     private final Loop loop;
     private final VersionClock clock;
     private final Executor round;
-    private final long periodMicros;
+    private final long setPeriodMicros;
+    private long periodMicros;
     private List<Runnable> waiting = new ArrayList<>();
     private int openProposals;
     /** The tasks that found others waiting or proposals open, in about the last {@link #FADE_NANOS}. */
@@ -33,7 +37,12 @@ public final class ProposalBatcher {
         this.loop = loop;
         this.clock = clock;
         this.round = round;
+        this.setPeriodMicros = periodMicros;
         this.periodMicros = periodMicros;
+    }
+
+    public void setFeedsStraggler(boolean feeds) {
+        periodMicros = Math.max(setPeriodMicros, feeds ? STRAGGLER_PERIOD_MICROS : 0);
     }
 
     /** Runs a task that proposes, in the next round or at the start of the next period. */

@@ -19,7 +19,7 @@
  *       <em>exclusive</em>: the loop finishes it before it does anything else.
  * </ol>
  *
- * <p><b>Batching.</b> But for a crowd's, no write waits for others to join it, unless an operator asks for that ({@code ProposalBatcher}).
+ * <p><b>Batching.</b> But for a crowd's, no write waits for others to join it, unless an operator asks for that or a peer straggles ({@code ProposalBatcher}).
  * A round takes all that has come during the last one. Messages leave when the loop has no more work, and a sync starts when the last one has ended.
  */
 package dev.meander.server.range.schedule;

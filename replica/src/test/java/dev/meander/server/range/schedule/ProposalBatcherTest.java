@@ -56,6 +56,18 @@ class ProposalBatcherTest {
         assertThat(waits).hasSize(1000).containsOnly(0L);
     }
 
+    @Test
+    void writesGatherOnlyWhileAStragglerIsFed() {
+        batcher = new ProposalBatcher(host, clock, 0, host);
+        batcher.setFeedsStraggler(true);
+        write(1000, 110, 8000);
+        batcher.setFeedsStraggler(false);
+        write(1000, 110, 8000);
+
+        assertThat(moments.subList(200, 1000)).allMatch(micros -> micros % 8000 == 0);
+        assertThat(waits.subList(1000, 2000)).containsOnly(0L);
+    }
+
     private void write(int count, long apartMicros, long openMicros) {
         for (int i = 0; i < count; i++) {
             host.schedule(i * apartMicros * 1000, () -> {
