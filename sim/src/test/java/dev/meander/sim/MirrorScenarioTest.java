@@ -138,6 +138,21 @@ class MirrorScenarioTest {
     }
 
     @Test
+    void aPromotionEndsAndRefusesMirrorsThoughTheirSourceIsLost() {
+        Scene scene = Scene.unmirrored(1, Map.of());
+        CompletableFuture<Void> running = scene.standby.startMirror();
+        scene.standby.catchUp();
+        scene.source.cluster.machines.forEach(machine -> machine.stop(true));
+        scene.world.runFor(SECONDS);
+
+        assertThat(scene.standby.promote()).hasSize(BIKES);
+        CompletableFuture<Void> later = scene.standby.startMirror();
+        scene.world.runFor(3 * SECONDS);
+        assertThat(running.exceptionNow()).hasMessageContaining("promoted");
+        assertThat(later.exceptionNow()).hasMessageContaining("promoted");
+    }
+
+    @Test
     void aMirrorThatHasBeenReplacedWritesNothing() {
         Scene scene = Scene.of(1, Map.of());
         ControlRequest read = ControlRequest.newBuilder()

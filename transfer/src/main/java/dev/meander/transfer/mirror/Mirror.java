@@ -1,5 +1,6 @@
 package dev.meander.transfer.mirror;
 
+import dev.meander.wire.ClusterStatus;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.meander.client.AsyncClient;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 /** One process of a mirror. It takes the standby over from any other, and leaves the copying to a {@link Copier}. For one loop. */
 public final class Mirror {
     private static final long SETTLE_NANOS = 50_000_000;
+    private static final long LOOK_NANOS = 1_000_000_000;
 
     private final PatientCalls calls;
     private final AsyncClient source;
@@ -32,18 +34,29 @@ public final class Mirror {
 
     /** From any thread. It runs until its calls have {@linkplain PatientCalls#ended ended}. */
     public void start() {
-        calls.begin(() -> calls.call(
-                source::status,
-                from -> calls.call(standby.client()::status, to -> {
-                    checkArgument(from.getCluster() != to.getCluster(), "a cluster cannot be its own standby");
-                    checkArgument(
-                            Math.min(from.getClusterVersion(), to.getClusterVersion()) >= Protocol.SINCE_0_7,
-                            "a mirror needs cluster version 5 in both clusters; run `meander upgrade`");
-                    sourceId = from.getCluster();
-                    reader = "mirror-" + Long.toHexString(to.getCluster());
-                    calls.note("Mirroring, as the reader " + reader + ".");
-                    calls.call(standby::read, state -> takeOver(state.getNumber()));
-                })));
+        calls.begin(() -> {
+            awaitPromotion();
+            calls.call(source::status, from -> calls.call(standby.client()::status, to -> begin(from, to)));
+        });
+    }
+
+    /** A mirror whose source is lost has nothing to save, and so would not learn of it otherwise. */
+    private void awaitPromotion() {
+        calls.call(standby::read, state -> {
+            Standby.requireNoLater(state, Long.MAX_VALUE);
+            calls.after(LOOK_NANOS, this::awaitPromotion);
+        });
+    }
+
+    private void begin(ClusterStatus from, ClusterStatus to) {
+        checkArgument(from.getCluster() != to.getCluster(), "a cluster cannot be its own standby");
+        checkArgument(
+                from.getClusterVersion() >= Protocol.SINCE_0_7,
+                "a mirror needs cluster version 5 in its source; run `meander upgrade` there");
+        sourceId = from.getCluster();
+        reader = "mirror-" + Long.toHexString(to.getCluster());
+        calls.note("Mirroring, as the reader " + reader + ".");
+        calls.call(standby::read, state -> takeOver(state.getNumber()));
     }
 
     /** The first claim stops all earlier writes. The second has a number above every row that they have left. */
