@@ -1,6 +1,5 @@
 package dev.meander.transfer.mirror;
 
-import dev.meander.wire.ClusterStatus;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.meander.client.AsyncClient;
@@ -10,6 +9,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Protocol;
 import dev.meander.transfer.stream.PatientCalls;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.MirrorProgress;
 import dev.meander.wire.MirrorState;
 import dev.meander.wire.MirrorStep.Kind;
