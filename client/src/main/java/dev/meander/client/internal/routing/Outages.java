@@ -4,8 +4,10 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Predicate;
 
 /**
@@ -24,6 +26,11 @@ public final class Outages {
 
     private static final int GAPS_PER_OUTAGE = 8;
 
+    /** Between the retries of all waiting reads together. Each costs about a tenth of that. */
+    private static final long RETRY_GAP_NANOS = 250_000;
+
+    private static final long MAX_RETRY_DELAY_NANOS = 1_000_000_000;
+
     private static final class Outage {
         long sinceNanos;
         long lastNanos;
@@ -32,9 +39,13 @@ public final class Outages {
         String refusal = "";
     }
 
+    private record Deferred(long untilNanos, Runnable onOutageEnded) {}
+
+    private final Queue<Deferred> deferred = new ArrayDeque<>();
     private final Map<Span, Outage> outages = new LinkedHashMap<>();
     private final Loop loop;
     private final ClusterMap map;
+    private long lastRetryNanos = Long.MIN_VALUE;
 
     Outages(Loop loop, ClusterMap map) {
         this.map = map;
@@ -89,6 +100,23 @@ public final class Outages {
         return due;
     }
 
+    /**
+     * When a waiting read is to look at its replicas again. While thousands wait, that is later than it has wished, or they
+     * would keep the thread from the replies of servers that are back. It is then told as soon as any outage ends.
+     */
+    public long retryAt(long wishedNanos, Runnable onOutageEnded) {
+        long now = loop.nanos();
+        lastRetryNanos = Math.min(now + MAX_RETRY_DELAY_NANOS, Math.max(now, lastRetryNanos + RETRY_GAP_NANOS));
+        while (!deferred.isEmpty() && deferred.element().untilNanos <= now) {
+            deferred.remove();
+        }
+        if (lastRetryNanos <= wishedNanos) {
+            return wishedNanos;
+        }
+        deferred.add(new Deferred(lastRetryNanos, onOutageEnded));
+        return lastRetryNanos;
+    }
+
     /** Keeps a replica's reason for the reads that give up without asking it. It may say what the operator must do. */
     public void refused(Span span, String reason) {
         Outage outage = outages.get(span);
@@ -117,7 +145,11 @@ public final class Outages {
 
     private void forget(Predicate<Span> over) {
         long now = loop.nanos();
-        outages.entrySet()
-                .removeIf(entry -> over.test(entry.getKey()) || now - entry.getValue().lastNanos > FORGET_NANOS);
+        if (outages.entrySet()
+                .removeIf(entry -> over.test(entry.getKey()) || now - entry.getValue().lastNanos > FORGET_NANOS)) {
+            lastRetryNanos = now;
+            deferred.forEach(read -> read.onOutageEnded.run());
+            deferred.clear();
+        }
     }
 }
