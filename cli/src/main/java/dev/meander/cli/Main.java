@@ -13,6 +13,7 @@ import dev.meander.gateway.json.Json;
 import dev.meander.launch.GatewayProcess;
 import dev.meander.launch.LaunchException;
 import dev.meander.launch.Messages;
+import dev.meander.launch.PrepareCommand;
 import dev.meander.launch.ServerProcess;
 import dev.meander.protocol.Protocol;
 import java.io.BufferedOutputStream;
@@ -76,6 +77,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RecoverCommand.class,
             ServerProcess.class,
             GatewayProcess.class,
+            PrepareCommand.class,
             CredentialsCommand.class,
             BenchCommand.class,
             CheckCommand.class

@@ -9,9 +9,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The memory by which the launcher chooses a server's heap and collector, on a made-up machine of 64 GiB. */
+/** The memory by which the launcher chooses a server's heap, on a made-up machine of 64 GiB. */
 class LauncherMemoryTest {
     @ParameterizedTest
     @CsvSource({
@@ -36,19 +35,6 @@ class LauncherMemoryTest {
                 .start();
 
         assertThat(new String(shell.getInputStream().readAllBytes(), UTF_8)).isEqualTo(mb);
-    }
-
-    /** Generational Shenandoah, which such servers once had, corrupts the heap. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 8})
-    void aServerGetsTheSameCollectorWithAnyNumberOfCores(int cores) throws IOException {
-        String script = "eval \"$(sed -n '/^add_server_flags/,/^}/p' ../meander)\"; memory_mb() { echo 4096; };"
-                + " nproc() { echo $0; }; JAVA_HOME=$1; add_server_flags; echo -n ${flags[@]}";
-        Process shell = new ProcessBuilder("bash", "-c", script, "" + cores, System.getProperty("java.home"))
-                .redirectErrorStream(true)
-                .start();
-
-        assertThat(new String(shell.getInputStream().readAllBytes(), UTF_8)).isEqualTo("@/conf/collector.flags");
     }
 
     private static void write(Path file, String line) throws IOException {

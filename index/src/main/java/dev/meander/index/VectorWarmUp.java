@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * compiled. On a processor without vectors, or without the optimizing compiler, they never do, and it gives up.
  */
 final class VectorWarmUp {
+    private static final String MODULE = "jdk.incubator.vector";
+    private static final String LOADER_PACKAGE = "jdk.internal.module";
+
     /** So long after searches have begun in earnest, the compiler has done its more urgent work. */
     private static final Duration DELAY = Duration.ofSeconds(8);
 
@@ -56,15 +59,39 @@ final class VectorWarmUp {
 
     private VectorWarmUp() {}
 
-    /** Only the first call does anything, and only if Java was started with the module. */
+    /** Only the first call does anything, and only if Java has the module or lets it be loaded. */
     static void begin() {
-        if (!BEGUN.getAndSet(true)
-                && ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()) {
+        if (!BEGUN.getAndSet(true) && (hasModule() || mayLoadModule())) {
             Thread.ofPlatform().name("vector-warm-up").daemon().start(() -> {
                 Uninterruptibles.sleepUninterruptibly(DELAY);
                 awaitSpareCore();
-                done = race();
+                done = loadModule() && race();
             });
+        }
+    }
+
+    private static boolean hasModule() {
+        return ModuleLayer.boot().findModule(MODULE).isPresent();
+    }
+
+    private static boolean mayLoadModule() {
+        return Object.class.getModule().isExported(LOADER_PACKAGE, VectorWarmUp.class.getModule());
+    }
+
+    /**
+     * A JVM that is started with an incubator module takes no linked classes from its ahead-of-time cache. So a server loads the
+     * module later, in the way that Java loads its own agents. False if this runtime lacks it.
+     */
+    static boolean loadModule() {
+        try {
+            if (!hasModule()) {
+                Class.forName(LOADER_PACKAGE + ".Modules")
+                        .getMethod("loadModule", String.class)
+                        .invoke(null, MODULE);
+            }
+            return true;
+        } catch (ReflectiveOperationException e) {
+            return false;
         }
     }
 

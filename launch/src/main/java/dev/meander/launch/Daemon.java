@@ -39,6 +39,7 @@ abstract class Daemon implements Callable<Integer> {
 
     @Override
     public final Integer call() {
+        Thread.ofPlatform().name("compiler-priority").daemon().start(CompilerPriority::lower);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stop();

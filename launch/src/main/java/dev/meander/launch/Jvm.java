@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -31,9 +30,10 @@ final class Jvm {
     private static final String ERROR_FILE = "-XX:ErrorFile=";
     private static final String CRASH = ".crash";
     private static final String SERVER_OPTS = "MEANDER_SERVER_OPTS";
-    private static final Pattern KEEPS_COLLECTOR =
-            Pattern.compile("\\+Use(G1|Z|Serial|Parallel|Shenandoah)GC|-Xmx[0-9]{1,3}[mM]");
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+
+    /** Java takes more flags from these. */
+    static final List<String> JAVA_VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS");
 
     private Jvm() {}
 
@@ -57,14 +57,11 @@ final class Jvm {
                 command.add(LINUX ? "setsid" : "nohup");
             }
             command.addAll(prefix);
-            command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+            command.add(java());
             // First, because only the start of another process's command line can be read.
             command.add(MARK + mark);
-            command.addAll(flags("common.flags"));
-            command.addAll(flags("server.flags"));
-            if (LINUX) {
-                command.addAll(flags("linux.flags"));
-            }
+            command.addAll(serverFlags());
+            AotCache.ofInstallation().ifPresent(cache -> command.addAll(cache.flags()));
             command.addAll(extraFlags);
             command.add(ERROR_FILE + log + CRASH);
             command.addAll(Splitter.on(CharMatcher.whitespace())
@@ -83,6 +80,22 @@ final class Jvm {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static String java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    /** Those of every server and gateway. */
+    static List<String> serverFlags() {
+        return Stream.of("common.flags", "server.flags", "linux.flags")
+                .filter(resource -> LINUX || !resource.equals("linux.flags"))
+                .flatMap(resource -> flags(resource).stream())
+                .toList();
+    }
+
+    static long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     /** Empty if the process has ended, whoever has its pid now. */
@@ -117,9 +130,7 @@ final class Jvm {
 
     /** Half the machine goes to heaps; the page cache and clients need the rest. */
     static String heapFlag(int sharers) {
-        long machine =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return "-Xmx" + Math.clamp((machine >> 20) / 2 / sharers, 192, 16 << 10) + "m";
+        return "-Xmx" + Math.clamp((machineBytes() >> 20) / 2 / sharers, 192, 16 << 10) + "m";
     }
 
     /** Left alone, each of several servers would start collectors, compilers and query threads for the whole machine. */
@@ -131,15 +142,6 @@ final class Jvm {
                 "-XX:ConcGCThreads=" + Math.ceilDiv(Math.min(cores, 8), 4),
                 "-XX:CICompilerCount=" + Math.min(cores, 4),
                 "-D" + Settings.MOST_QUERY_THREADS + "=" + Math.ceilDiv(processors, servers));
-    }
-
-    /** For a server with these other flags, by the rule of the {@code meander} script. */
-    static List<String> collectorFlags(List<String> others, Map<String, String> environment) {
-        Stream<String> variables = Stream.of(SERVER_OPTS, "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS")
-                .map(name -> environment.getOrDefault(name, ""));
-        return Stream.concat(others.stream(), variables).anyMatch(KEEPS_COLLECTOR.asPredicate())
-                ? List.of()
-                : flags("collector.flags");
     }
 
     private static List<String> flags(String resource) {

@@ -129,7 +129,6 @@ final class Processes {
             file.gatewayPid = process.pid();
         } else {
             Entry node = file.node(name);
-            flags.addAll(Jvm.collectorFlags(flags, System.getenv()));
             process = Jvm.start(
                     mark,
                     !file.inStartersSession,

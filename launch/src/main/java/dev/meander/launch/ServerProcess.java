@@ -106,6 +106,7 @@ public final class ServerProcess extends Daemon {
             MetricsServer.start(
                     security.listenAddress(metrics), security, this::read, ready -> figures.scrape(ready, counters()));
         }
+        AotCache.ofInstallation().ifPresent(AotCache::makeLater);
         int rebuilds = 0;
         for (boolean first = true; ; first = false) {
             long startNanos = System.nanoTime();
@@ -138,6 +139,11 @@ public final class ServerProcess extends Daemon {
             log.warn("Stopped without waiting for the disk, which is busy or hangs");
             Runtime.getRuntime().halt(0);
         }
+    }
+
+    /** Ends {@link #run} with no handing over, and leaves the process running. */
+    void end() {
+        Objects.requireNonNull(current).ended.complete(new End(Fate.STOPPED, ""));
     }
 
     private void check(Security security) {
@@ -199,7 +205,6 @@ public final class ServerProcess extends Daemon {
                         running -> node.whyNotReady(running).isEmpty(),
                         "Waiting to reach other servers, and to catch up with them")) {
             log.info("Ready, {} ms after its start", uptime());
-            HugePages.start();
         }
     }
 
