@@ -124,13 +124,10 @@ final class AotCache {
         Path dir = Files.createTempDirectory(scratch, "");
         try {
             Path made = dir.resolve("cache");
-            // With no record of the optimizing compiler's work, a server begins with quick code for all that it will
-            // need.
             step(
                     prefix,
                     dir,
                     "-XX:AOTMode=record",
-                    "-XX:TieredStopAtLevel=3",
                     Rehearsal.class.getName(),
                     dir.toString());
             step(prefix, dir, "-XX:AOTMode=create", "-XX:AOTCache=" + made);

@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -72,7 +73,7 @@ final class Rehearsal {
         });
         // Whoever waits for it may have been killed.
         var _ = new CompletableFuture<Integer>()
-                .completeOnTimeout(1, PATIENCE.toSeconds(), java.util.concurrent.TimeUnit.SECONDS)
+                .completeOnTimeout(1, PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .thenAccept(Runtime.getRuntime()::halt);
         CompilerPriority.lower();
         new Rehearsal(Path.of(args[0])).play();
