@@ -124,12 +124,7 @@ final class AotCache {
         Path dir = Files.createTempDirectory(scratch, "");
         try {
             Path made = dir.resolve("cache");
-            step(
-                    prefix,
-                    dir,
-                    "-XX:AOTMode=record",
-                    Rehearsal.class.getName(),
-                    dir.toString());
+            step(prefix, dir, "-XX:AOTMode=record", Rehearsal.class.getName(), dir.toString());
             step(prefix, dir, "-XX:AOTMode=create", "-XX:AOTCache=" + made);
             try (FileChannel written = FileChannel.open(made.toRealPath())) {
                 written.force(true);
