@@ -13,6 +13,7 @@ import dev.meander.server.gate.Entrance;
 import dev.meander.server.gate.Gate;
 import dev.meander.server.gate.Job;
 import dev.meander.server.query.QueryService;
+import dev.meander.server.query.QueuedSearches;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
@@ -62,7 +63,8 @@ final class FlatRequests implements Entrance.Service {
         } else if (gate.isOpen(now)) {
             gate.served(now, search(link, request, ticket, now), Job.Kind.READ);
         } else {
-            gate.submit(reads.laneOf(query), new Waiting(link, request, ticket));
+            QueuedSearches.Start start = reads.plain().enqueue(query);
+            gate.submit(start.lane(), new Waiting(link, request, ticket, start));
         }
     }
 
@@ -98,8 +100,10 @@ final class FlatRequests implements Entrance.Service {
         private final Link link;
         private final FlatRequest request;
         private final Ticket ticket;
+        private final QueuedSearches.Start start;
 
-        Waiting(Link link, FlatRequest request, Ticket ticket) {
+        Waiting(Link link, FlatRequest request, Ticket ticket, QueuedSearches.Start start) {
+            this.start = start;
             this.link = link;
             this.request = request;
             this.ticket = ticket;
@@ -132,11 +136,13 @@ final class FlatRequests implements Entrance.Service {
 
         @Override
         public void run(long nowNanos) {
+            start.begin();
             search(link, request, ticket, nowNanos);
         }
 
         @Override
         public void refuse(Failure why) {
+            start.drop();
             checks.refuse(link, request.call(), Message.BodyCase.QUERY, ticket, why);
         }
     }
