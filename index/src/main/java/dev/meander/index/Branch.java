@@ -248,24 +248,6 @@ final class Branch extends Node {
         return Prefetch.children(this) + boxes.length + Prefetch.lines(keys, 2 * size);
     }
 
-    /** The start of each. */
-    int prefetchArrays() {
-        return children.length + boxes.length + keys.length;
-    }
-
-    int prefetchForSearch() {
-        return prefetch() + Prefetch.lines(boxes, Boxes.WIDTH * size);
-    }
-
-    /** The last child that starts at or before the cell, or else the first. Without a branch on a key. */
-    int slotNear(long cell) {
-        int slot = 0;
-        for (int later = 1; later < size; later++) {
-            slot += (int) ((cell(later) - cell - 1) >>> 63);
-        }
-        return slot;
-    }
-
     int prefetchFields() {
         return (int) count + (keys == null ? 1 : 0);
     }

@@ -21,26 +21,15 @@ abstract sealed class LayerTable permits GroundIndex {
 
     @Nullable
     final Layer layer(String name) {
-        return many == null ? layerOfFew(name) : many.get(name);
-    }
-
-    /** Null also if there are many. It ends even if another thread is changing them. */
-    @Nullable
-    final Layer layerOfFew(String name) {
+        if (many != null) {
+            return many.get(name);
+        }
         for (Layer layer : few) {
             if (layer.name.equals(name)) {
                 return layer;
             }
         }
         return null;
-    }
-
-    final int prefetchLayers() {
-        int sum = 0;
-        for (Layer layer : few) {
-            sum += layer.nameBytes;
-        }
-        return sum;
     }
 
     /** Valid until the next change. */

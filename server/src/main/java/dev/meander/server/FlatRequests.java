@@ -13,7 +13,6 @@ import dev.meander.server.gate.Entrance;
 import dev.meander.server.gate.Gate;
 import dev.meander.server.gate.Job;
 import dev.meander.server.query.QueryService;
-import dev.meander.server.query.QueuedSearches;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
@@ -63,8 +62,7 @@ final class FlatRequests implements Entrance.Service {
         } else if (gate.isOpen(now)) {
             gate.served(now, search(link, request, ticket, now), Job.Kind.READ);
         } else {
-            QueuedSearches.Start start = reads.plain().enqueue(query);
-            gate.submit(start.lane(), new Waiting(link, request, ticket, start));
+            gate.submit(reads.laneOf(query), new Waiting(link, request, ticket));
         }
     }
 
@@ -100,10 +98,8 @@ final class FlatRequests implements Entrance.Service {
         private final Link link;
         private final FlatRequest request;
         private final Ticket ticket;
-        private final QueuedSearches.Start start;
 
-        Waiting(Link link, FlatRequest request, Ticket ticket, QueuedSearches.Start start) {
-            this.start = start;
+        Waiting(Link link, FlatRequest request, Ticket ticket) {
             this.link = link;
             this.request = request;
             this.ticket = ticket;
@@ -136,13 +132,11 @@ final class FlatRequests implements Entrance.Service {
 
         @Override
         public void run(long nowNanos) {
-            start.begin();
             search(link, request, ticket, nowNanos);
         }
 
         @Override
         public void refuse(Failure why) {
-            start.drop();
             checks.refuse(link, request.call(), Message.BodyCase.QUERY, ticket, why);
         }
     }

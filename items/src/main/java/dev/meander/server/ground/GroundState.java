@@ -168,14 +168,6 @@ public final class GroundState implements RangeState {
         return shapes.layers();
     }
 
-    /** Brings into the cache what a search reads before it comes to the layers. From any thread, and without a lock. */
-    public long touchForSearch() {
-        return (rowLock.isWriteLocked() ? 1 : 0)
-                + shapes.layers().size()
-                + fence.onlyLayer().length()
-                + pages.touchForSearch();
-    }
-
     public boolean lacksAny(Span keys) {
         return pages.firstAbsent(keys) != null;
     }

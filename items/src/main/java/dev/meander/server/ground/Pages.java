@@ -117,11 +117,6 @@ final class Pages {
         return (long) pinned.size() + wholeIndex().layerCount();
     }
 
-    int touchForSearch() {
-        Page only = whole;
-        return only == null ? 0 : (int) only.span().end().cell() + (only.index.mayRepeat() ? 1 : 0);
-    }
-
     /** The absent ones of these keys must not be read before this checkpoint is durable. */
     long absentChangedIn(Span keys) {
         return unstored.checkpointOf(keys);

@@ -6,11 +6,9 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.geo.Vicinity;
 import dev.meander.index.Found;
 import dev.meander.index.Search;
 import dev.meander.index.Searcher;
-import dev.meander.protocol.Areas;
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.FlatReply;
 import dev.meander.protocol.FlatRequest;
@@ -47,7 +45,6 @@ public final class PlainSearches {
     private final ReadLog log;
     private final Searcher searcher;
     private final BooleanSupplier shedsCrowd;
-    private final QueuedSearches queued = new QueuedSearches();
 
     /** {@code shedsCrowd}: whether some range's reads are being refused as they arrive. */
     PlainSearches(
@@ -63,20 +60,6 @@ public final class PlainSearches {
         this.queue = queue;
         this.log = log;
         this.searcher = searcher;
-    }
-
-    /** For a small request that has yet to be checked, and must wait for its turn. */
-    public QueuedSearches.Start enqueue(QueryRequest request) {
-        try {
-            if (!request.hasPolygon() && Areas.read(request) instanceof Vicinity near) {
-                long cell = near.circle().cell();
-                String layer = request.getLayersCount() == 0 ? "" : request.getLayers(0);
-                return queued.add(replicas.ceiling(new Key(cell, 0)), layer, cell);
-            }
-        } catch (IllegalArgumentException invalid) {
-            // It is refused at its turn.
-        }
-        return queued.add(null, "", 0);
     }
 
     /** Returns the bytes of the rows that it has sent. If that is negative, this is not the usual case, and it has done nothing. */

@@ -188,6 +188,16 @@ public final class QueryService {
                         : area instanceof Vicinity near ? new Key(near.circle().cell(), 0) : Key.FIRST);
     }
 
+    /** The lane at the gate of a small request that has yet to be checked. */
+    public long laneOf(QueryRequest request) {
+        try {
+            return request.hasPolygon() || request.hasCorridor() ? 0 : laneOf(request, Areas.read(request));
+        } catch (IllegalArgumentException invalid) {
+            // It is refused at its turn.
+            return 0;
+        }
+    }
+
     private boolean meetsMoreRanges(Area area, int most) {
         return area.covering().stream()
                 .flatMap(span -> services.map().routes(span, Ints.saturatedCast(most + 1L)).stream())
