@@ -74,8 +74,18 @@ public final class Bytes {
     }
 
     public Bytes add(byte[] bytes) {
-        System.arraycopy(bytes, 0, room(bytes.length), size, bytes.length);
-        size += bytes.length;
+        return add(bytes, 0, bytes.length);
+    }
+
+    public Bytes add(byte[] bytes, int from, int length) {
+        byte[] to = room(length + 2 * Long.BYTES);
+        if (length <= 2 * Long.BYTES && from + 2 * Long.BYTES <= bytes.length) {
+            WORD.set(to, size, (long) WORD.get(bytes, from));
+            WORD.set(to, size + Long.BYTES, (long) WORD.get(bytes, from + Long.BYTES));
+        } else {
+            System.arraycopy(bytes, from, to, size, length);
+        }
+        size += length;
         return this;
     }
 

@@ -27,6 +27,9 @@ public final class ItemsJson {
     private static final Label VERSION = Label.of(",\"version\":\"");
     private static final Label VALUE = Label.of(",\"value\":");
     private static final Label FIELDS = Label.of(",\"fields\":");
+    private static final Label FIRST_FIELD = Label.of(",\"fields\":{\"");
+    private static final Label NEXT_FIELD = Label.of(",\"");
+    private static final Label AFTER_NAME = Label.of("\":");
     private static final Label TTL = Label.of(",\"ttl_s\":");
     private static final byte[] VALUE_BASE64 = ",\"value_base64\":\"".getBytes(UTF_8);
     private static final byte[] GEOMETRY = "},\"geometry\":{\"type\":\"Point\",\"coordinates\":[".getBytes(UTF_8);
@@ -205,8 +208,8 @@ public final class ItemsJson {
 
         @Override
         public void name(byte[] bytes, int at, int length) {
-            Strings.add(begun ? out.add(',') : out.add(FIELDS).add('{'), bytes, at, length);
-            out.add(':');
+            // A name has only letters, digits and underscores.
+            out.add(begun ? NEXT_FIELD : FIRST_FIELD).add(bytes, at, length).add(AFTER_NAME);
             begun = true;
         }
 

@@ -176,9 +176,10 @@ final class GeoSearch {
     private double gather(Answer answer) {
         double last = 0;
         long idBytes = 0;
+        double centreCos = Math.cos(Math.toRadians(centre.lat()));
         for (Cursor row = answer.cursor(); row.next(); ) {
             Point point = Point.snapped(row.lat(), row.lon());
-            double meters = centre.metersTo(point);
+            double meters = centre.metersTo(point, centreCos);
             if (query.contains(centre, point, meters)) {
                 byte[] id = new byte[row.idLength()];
                 row.copyId(id);

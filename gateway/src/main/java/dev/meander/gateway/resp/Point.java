@@ -42,6 +42,11 @@ record Point(double lat, double lon) {
     }
 
     double metersTo(Point other) {
+        return metersTo(other, Math.cos(Math.toRadians(lat)));
+    }
+
+    /** Given the cosine of its own latitude. */
+    double metersTo(Point other, double cos) {
         double across = Math.sin((Math.toRadians(other.lon) - Math.toRadians(lon)) / 2);
         if (across == 0) {
             return metersNorthOrSouthTo(other);
@@ -49,7 +54,7 @@ record Point(double lat, double lon) {
         double from = Math.toRadians(lat);
         double to = Math.toRadians(other.lat);
         double along = Math.sin((to - from) / 2);
-        double haversine = along * along + Math.cos(from) * Math.cos(to) * across * across;
+        double haversine = along * along + cos * Math.cos(to) * across * across;
         return 2 * EARTH_RADIUS_METERS * Geo.halfAngle(haversine);
     }
 
