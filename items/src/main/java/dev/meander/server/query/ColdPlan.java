@@ -7,6 +7,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.geo.Vicinity;
+import dev.meander.server.config.Settings;
 import dev.meander.server.ground.GroundState;
 import dev.meander.storage.BlockGuide;
 import java.util.Comparator;
@@ -29,6 +30,8 @@ final class ColdPlan {
 
     /** Bounds the work, under the range's lock, to a few milliseconds. */
     private static final int MAX_STEPS = 512;
+
+    private static final long MAX_ROUND_BYTES = 8 << 20;
 
     private record Piece(GroundState range, Span keys, double meters) {}
 
@@ -56,6 +59,11 @@ final class ColdPlan {
         this.area = area;
         this.centre = nearestFirst && area instanceof Vicinity near ? near.circle() : null;
         this.guide = guide;
+    }
+
+    /** That any read may have read from the disk at a time. */
+    static long mostRoundBytes(Settings settings) {
+        return Math.min(MAX_ROUND_BYTES, settings.memoryBytes() / 16);
     }
 
     /** Lets it choose among these keys of a range that the search holds. */

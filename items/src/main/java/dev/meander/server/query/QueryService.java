@@ -3,7 +3,6 @@ package dev.meander.server.query;
 import static dev.meander.index.Searcher.DEFAULT_PAGE_BYTES;
 import static dev.meander.protocol.Clocks.USABLE_RETENTION;
 import static dev.meander.protocol.FlatRequest.SOLE_WINDOW;
-import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
 import static java.util.Objects.requireNonNull;
@@ -25,7 +24,6 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Order;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RowGroup;
-import dev.meander.protocol.Version4Shapes;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -35,12 +33,9 @@ import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.wire.Failure;
-import dev.meander.wire.FetchReply;
 import dev.meander.wire.FetchRequest;
-import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
-import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.util.List;
@@ -49,10 +44,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
 public final class QueryService {
-    private static final int MAX_FETCH_BYTES = 1 << 20;
-
-    /** That one fetch has read from the disk at a time. */
-    private static final int MAX_FETCH_KEYS = 64;
 
     /** After so many waits for the disk a nearest search replies with what it has, since all that it needs may not fit in memory. */
     private static final int MAX_ROUNDS = 4;
@@ -62,8 +53,6 @@ public final class QueryService {
 
     /** The blocks that a circle meets hold about this many times the items that it does. */
     private static final double READ_PER_WANTED = 2.5;
-
-    private static final long MAX_ROUND_BYTES = 8 << 20;
 
     /** What only the loop can do for a read. */
     interface Help {
@@ -92,6 +81,7 @@ public final class QueryService {
     private final Help help;
     private final Searcher searcher = new Searcher();
     private final PlainSearches plain;
+    private final Fetches fetches;
 
     QueryService(
             Services services, Replicas replicas, ReadQueue queue, BackgroundQueue polygons, ReadLog log, Help help) {
@@ -101,6 +91,7 @@ public final class QueryService {
         this.polygons = polygons;
         this.log = log;
         this.help = help;
+        this.fetches = new Fetches(services, replicas, this::notHere);
         this.plain = new PlainSearches(services, replicas, queue, log, searcher, help::shedsCrowd);
     }
 
@@ -217,7 +208,10 @@ public final class QueryService {
                 : new Key(request.getPlaces(0).getCell(), 0);
         queue.submit(
                 rangeFrom(start),
-                new Holding(reply.arrivedNanos(), newLease, (ranges, _, _, mayWait) -> fetch(request, ranges, mayWait)),
+                new Holding(
+                        reply.arrivedNanos(),
+                        newLease,
+                        (ranges, _, _, mayWait) -> fetches.read(request, ranges, mayWait)),
                 reply);
     }
 
@@ -406,66 +400,8 @@ public final class QueryService {
                         * request.getLimit()
                         * replicas.guide().bytesIn(first.span())
                         / (first.state().items() + 1.0);
-        return Math.min(mostRoundBytes(), (long) (Math.max(1, wanted) * Math.pow(4, ranges.rounds())));
-    }
-
-    private long mostRoundBytes() {
-        return Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
-    }
-
-    private Message.@Nullable Builder fetch(FetchRequest request, HeldRanges ranges, boolean mayWait) {
-        FetchReply.Builder reply = FetchReply.newBuilder();
-        LocalChase chase = new LocalChase(replicas, ranges, request.getPlacesList());
-        int bytes = 0;
-        long wantedBytes = 0;
-        for (Place place : request.getPlacesList()) {
-            ItemName name = ItemName.of(place.getName());
-            Key key = name.groundKey(place.getCell());
-            Replica replica = chase.leased(name, place.getCell());
-            GroundState state = replica == null ? null : ranges.hold(replica);
-            Fetched.Builder fetched;
-            if (replica != null && state != null && state.partAt(key).index() == null && mayWait) {
-                ranges.want(replica, Span.of(key));
-                wantedBytes += replicas.guide().bytesIn(replicas.guide().blocksAround(Span.of(key)));
-                // Later keys must not push the first out of memory. If they have been read before, they did.
-                if (ranges.wanted().size() == MAX_FETCH_KEYS
-                        || wantedBytes >= mostRoundBytes()
-                        || ranges.rounds() > 0) {
-                    break;
-                }
-                continue;
-            } else if (!ranges.wanted().isEmpty()) {
-                continue;
-            } else if (state != null && state.partAt(key).index() != null) {
-                fetched = chase.read(state, name, place);
-            } else if (replica != null && mayWait) {
-                break;
-            } else {
-                fetched = Fetched.newBuilder().setFailure(notHere(key));
-            }
-            if (request.getWithoutValues() && fetched.hasItem()) {
-                fetched.getItemBuilder().clearValue();
-            }
-            if (request.getWithoutValues() && fetched.hasDeparted()) {
-                fetched.getDepartedBuilder().clearValue();
-            }
-            Version4Shapes.judge(request, place, fetched);
-            Fetched result = fetched.build();
-            reply.addResults(result);
-            bytes += result.getSerializedSize();
-            if (bytes > MAX_FETCH_BYTES) {
-                break;
-            }
-        }
-        // The client asks again for the places after the last result.
-        boolean cutShort = reply.getResultsCount() < request.getPlacesCount();
-        if (cutShort
-                && (reply.getResultsCount() == 0
-                        || (ranges.rounds() == 0 && !ranges.wanted().isEmpty()))) {
-            return null;
-        }
-        services.counters().count(FETCHES);
-        return services.clusterTime().tell(Message.newBuilder()).setFetchReply(reply);
+        return Math.min(ColdPlan.mostRoundBytes(services.settings()), (long)
+                (Math.max(1, wanted) * Math.pow(4, ranges.rounds())));
     }
 
     private Failure notHere(Key key) {
