@@ -35,7 +35,7 @@ public final class IdHash {
     }
 
     /** Up to eight bytes as a little-endian number. */
-    static long lastWord(byte[] bytes, int from, int to) {
+    public static long lastWord(byte[] bytes, int from, int to) {
         if (to >= Long.BYTES) {
             // In two halves, because a shift by 64 would shift nothing.
             int half = 32 - 4 * (to - from);

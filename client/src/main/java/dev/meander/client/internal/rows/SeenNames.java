@@ -1,17 +1,13 @@
 package dev.meander.client.internal.rows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RowGroup;
-import dev.meander.protocol.Rows;
-import dev.meander.protocol.SipHash;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The names that a query has delivered, in 20 to 40 bytes each. It keeps each name's 128-bit {@link SipHash}, under a
+ * The names that a query has delivered, in 20 to 40 bytes each. It keeps each name's 128-bit {@link NameCode}, under a
  * key that is drawn for this query and never leaves the process.
  *
  * <p>It is an extendible hash table: the first bits of a hash choose a {@link HashPage}, and a full page splits in two.
@@ -24,7 +20,7 @@ public final class SeenNames {
     private final long key0;
     private final long key1;
     private final HashPage.Pool pool;
-    private final Map<String, SipHash> byLayer = new HashMap<>();
+    private final Map<String, NameCode> byLayer = new HashMap<>();
     private final long[] firsts = new long[MAX_ROWS];
     private final long[] seconds = new long[MAX_ROWS];
     /** By the first {@link #depth} bits of a hash's second half. A page of less depth is here several times in a row. */
@@ -32,7 +28,6 @@ public final class SeenNames {
 
     private int depth;
     private int pages;
-    private final byte[] id = new byte[ItemName.MAX_ID_BYTES];
 
     /** Never read: it only keeps the compiler from dropping the loads that warm the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -56,14 +51,11 @@ public final class SeenNames {
      */
     public long addNext(String layer, RowGroup rows, int count) {
         long repeats = 0;
-        SipHash hash = hashOf(layer);
+        NameCode code = codeOf(layer);
         byte[] bytes = rows.bytes();
         for (int row = 0; row < count && rows.next(); row++) {
-            int idAt = rows.headAt() + Rows.HEADER_BYTES;
-            firsts[row] = Rows.hasPackedUuid(bytes, rows.headAt())
-                    ? hash.first(id, 0, rows.copyId(id, 0))
-                    : hash.first(bytes, idAt, idAt + rows.idBytes());
-            seconds[row] = hash.second();
+            firsts[row] = code.firstOfHead(bytes, rows.headAt());
+            seconds[row] = code.second();
         }
         // With no branch between them, the rows' cache misses overlap instead of coming one after another.
         long sum = 0;
@@ -83,9 +75,9 @@ public final class SeenNames {
     }
 
     public boolean contains(ItemName name) {
-        SipHash hash = hashOf(name.layer());
-        long first = hash.first(name.bytes(), name.idOffset(), name.bytes().length);
-        return directory[index(hash.second())].contains(first, hash.second());
+        NameCode code = codeOf(name.layer());
+        long first = code.firstOfId(name.bytes(), name.idOffset(), name.bytes().length);
+        return directory[index(code.second())].contains(first, code.second());
     }
 
     public long bytes() {
@@ -124,12 +116,7 @@ public final class SeenNames {
         pages++;
     }
 
-    /** Each layer has a key of its own, which keeps the same id in two layers apart. */
-    private SipHash hashOf(String layer) {
-        return byLayer.computeIfAbsent(layer, absent -> {
-            SipHash keys = new SipHash(key0, key1);
-            byte[] bytes = layer.getBytes(UTF_8);
-            return new SipHash(keys.first(bytes, 0, bytes.length), keys.second());
-        });
+    private NameCode codeOf(String layer) {
+        return byLayer.computeIfAbsent(layer, absent -> new NameCode(key0, key1, layer));
     }
 }
