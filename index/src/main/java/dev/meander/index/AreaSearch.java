@@ -5,7 +5,9 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** One page of everything in an area. Parts are read in key order, and each layer's tree is pruned by its boxes. */
@@ -35,6 +37,7 @@ final class AreaSearch {
     private final Selection selection;
     private final Collection<String> layerNames;
     private final int pageBytes;
+    private final boolean isLaterPage;
     /** Stopping a block short of a full page usually saves cutting it down afterwards. */
     private final int enoughBytes;
 
@@ -57,6 +60,7 @@ final class AreaSearch {
         this.sieve = Sieve.of(area, kernels);
         this.layerNames = search.layers();
         this.pageBytes = search.pageBytes();
+        this.isLaterPage = search.isLaterPage();
         this.enoughBytes = pageBytes - Math.min(Block.MAX_BYTES, pageBytes / 4);
         this.hits = hits;
         this.answered = answered;
@@ -94,8 +98,11 @@ final class AreaSearch {
         long bytesBefore = hits.bytes();
 
         int workEach = Math.max(MIN_WORK_PER_LAYER, (MAX_WORK - work()) / Math.max(1, layers.size()));
-        for (Layer layer : layers) {
-            byteLimit = hits.bytes() + enoughBytes - bytesBefore;
+        boolean shares = isLaterPage && layers.size() > 1;
+        double share = shares ? shareOfLargest(layers) : 1;
+        for (Layer layer : shares ? largestFirst(layers) : layers) {
+            byteLimit = hits.bytes() + (long) Math.ceil(share * (enoughBytes - bytesBefore));
+            share = 1;
             workLimit = work() + workEach;
             Visit root = visit(layer.root, index.straddles(new Span(start, stop)), false);
             fetch(new Visit[] {root}, 1);
@@ -115,6 +122,22 @@ final class AreaSearch {
         }
         answered.add(new Span(start, stop));
         return stop.equals(span.end());
+    }
+
+    /**
+     * A page that is likely to fill stops its largest layer in time to leave room for the others. Otherwise all layers would read too far,
+     * and cutting them down would cost as much as finding them.
+     */
+    private static double shareOfLargest(Collection<Layer> layers) {
+        LongSummaryStatistics rows =
+                layers.stream().mapToLong(layer -> layer.root.count()).summaryStatistics();
+        return Math.max(0.5, 0.9 * rows.getMax() / rows.getSum());
+    }
+
+    private static List<Layer> largestFirst(Collection<Layer> layers) {
+        return layers.stream()
+                .sorted(Comparator.comparingLong(layer -> -layer.root.count()))
+                .toList();
     }
 
     private void shrink() {

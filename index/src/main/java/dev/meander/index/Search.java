@@ -24,6 +24,7 @@ public record Search(
         boolean withValues,
         boolean withAttributes,
         int pageBytes,
+        boolean isLaterPage,
         ByteString where,
         ByteString after,
         List<Place> readUpTo) {
@@ -37,6 +38,7 @@ public record Search(
                 !request.getWithoutValues(),
                 !request.getWithoutAttributes(),
                 pageBytes(request),
+                request.getLaterPage(),
                 request.getWhere(),
                 request.getAfter(),
                 request.getReadUpToList());

@@ -286,9 +286,11 @@ class SearcherTest {
         List<Span> asked = spans(world);
         List<Item> matches = matches(world, request, area, asked).toList();
         SpanSet left = new SpanSet(asked);
-        for (boolean more = true; more; ) {
+        int pages = 0;
+        for (boolean more = true; more; pages++) {
             QueryReply.Builder reply = QueryReply.newBuilder();
-            searcher.search(request, area, world.ranges.ground(left.spans()), reply);
+            QueryRequest next = request.toBuilder().setLaterPage(pages > 0).build();
+            searcher.search(next, area, world.ranges.ground(left.spans()), reply);
             SpanSet answered = answered(reply, left);
             List<Item> page = items(reply);
             assertEquals(
