@@ -38,7 +38,17 @@ final class Doubles {
         }
         to[start] = '-';
         int at = writeWhole((int) size, to, start + (int) (Double.doubleToRawLongBits(number) >>> 63));
-        return writeDecimals(size, to, at);
+        long scaled = (long) Math.rint(size * EIGHT_DIGITS);
+        // Many coordinates have few decimals. With at most 15 digits, only one text reads back as the number.
+        return scaled / (double) EIGHT_DIGITS == size
+                ? writeEight(digits(scaled - (int) size * EIGHT_DIGITS), to, at)
+                : writeDecimals(size, to, at);
+    }
+
+    /** Drops the zeros at the end, but keeps the first digit. */
+    private static int writeEight(long digits, byte[] to, int at) {
+        WORD.set(to, at, digits | ZEROS);
+        return at + Long.BYTES - Long.numberOfLeadingZeros(digits | 1) / Byte.SIZE;
     }
 
     /** With the point. */
