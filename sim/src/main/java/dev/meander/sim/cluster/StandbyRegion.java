@@ -217,7 +217,7 @@ public final class StandbyRegion {
         }
         CompletableFuture<Void> late = startMirror();
         if (world.runUntil(late::isDone, 10 * SECONDS)
-                && !late.exceptionNow().getMessage().contains("promoted")) {
+                && !late.exceptionNow().toString().contains("promoted")) {
             throw new IllegalStateException("a mirror of a promoted cluster", late.exceptionNow());
         }
     }
