@@ -13,7 +13,7 @@ final class Moves {
     /** The full ranges that one server may be sending, or receiving, at once. */
     private static final double BUDGET = 3;
     /** Repairs and surges have some budget to themselves, so they never queue behind slow balancing. */
-    private static final double URGENT_BUDGET = 5;
+    private static final double URGENT_BUDGET = 10;
 
     /** In microseconds a second. A lesser crowd leaves its servers room for other copies. */
     private static final double LEAST_SURGE_WORK = 30_000;

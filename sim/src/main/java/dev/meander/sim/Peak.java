@@ -30,7 +30,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -298,13 +297,12 @@ final class Peak {
                         computer -> computer.tunnel)
                 .map(this::meter)
                 .toList();
-        Map<String, Long> before = counters();
+        Map<String, Long> before = Maps.toMap(COUNTERS, this::total);
         world.runFor(SECONDS);
         String state = "%s %s %s"
                 .formatted(
                         Lists.transform(meters, Supplier::get),
-                        Maps.transformEntries(counters(), (name, now) -> now - before.getOrDefault(name, 0L))
-                                .values(),
+                        COUNTERS.stream().map(name -> total(name) - before.getOrDefault(name, 0L)).toList(),
                         Maps.transformValues(counts.finish(), LongSummaryStatistics::getCount));
         timeline.add(() -> "%-15s %6d %5d %6d %5d  %s"
                 .formatted(
@@ -317,11 +315,8 @@ final class Peak {
         return calls;
     }
 
-    private Map<String, Long> counters() {
-        Map<String, Long> sums = new TreeMap<>();
-        COUNTERS.forEach(
-                name -> sums.put(name, cluster.total(name) + world.counts().getOrDefault(name, 0L)));
-        return sums;
+    private long total(String counter) {
+        return cluster.total(counter) + world.counts().getOrDefault(counter, 0L);
     }
 
     /** A second later, it gives the percentage for which that thread of the mean and of the busiest server has worked. */

@@ -41,7 +41,7 @@ public final class SnapshotReceiver {
     /** The refusal on which a move is given up. */
     static final String NO_ROOM = "this disk is full";
 
-    private static final int MAX_TRANSFERS = 3;
+    private static final int MAX_TRANSFERS = 6;
     private static final long IDLE_NANOS = 6_000_000_000L;
 
     private static final class Transfer {

@@ -29,14 +29,17 @@ import org.jspecify.annotations.Nullable;
 /** Streams copies of ranges to replicas that the log cannot bring up to date, a few at a time and at a bounded rate. */
 public final class SnapshotSender {
     private static final int MAX_TRANSFERS = 8;
-    /** They share one rate, so beyond two at once they must be small, as those of a surge are. */
+    /** One spends most of its time waiting for a reply, a disk or a checkpoint, so fewer would leave the rate unused. */
+    private static final int MAX_LARGE_TRANSFERS = 4;
+
+    /** They share that rate, so any more must be small, as those of a surge are. */
     private static final long SMALL_COPIES_BYTES = 16 << 20;
 
     private static final long CHUNK_TIMEOUT_NANOS = 3_000_000_000L;
     private static final long INSTALL_TIMEOUT_NANOS = 20_000_000_000L;
     private static final long MAX_SILENCE_NANOS = 1_000_000_000L;
     private static final long RETRY_NANOS = 200_000_000L;
-    private static final long ROUND_TRIP_PER_CHUNK_NANOS = 10_000_000;
+    private static final long ROUND_TRIP_PER_CHUNK_NANOS = 2_000_000;
     private static final int MAX_CHUNKS_AT_ONCE = 4;
 
     /**
@@ -96,7 +99,7 @@ public final class SnapshotSender {
     }
 
     private boolean hasRoomFor(Replica replica) {
-        return transfers < 2
+        return transfers < MAX_LARGE_TRANSFERS
                 || (transfers < MAX_TRANSFERS && transferBytes + replica.state().bytes() < SMALL_COPIES_BYTES);
     }
 
