@@ -76,6 +76,40 @@ The same three of 24 lose half of their time, with 108 clients and a thinning of
 
 The last two gained nothing that five seeds can show, and were reverted. The 565 say that the collapse is still within reach. Each client sends a late server a ping or two for each round trip whatever we do, and thousands of clients fill it with those.
 
+## 400 servers
+
+`peak 1 400 12 25`, which stands for 300 clients. The peak is 15,200 calls a second. One seed a cell, with rules A to C unless it says otherwise.
+
+| Scene | Seconds | Failed | The last failure | Search p99, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| Servers and clients start cold into the peak | 30 | 25,422 | Made in second 13 | 9,599 | 9,791 |
+| The 10 s after that | 10 | 0 | | 16 | 129 |
+| After a pause of all for 8 s | 5 | 132 | In second 4 | 1,599 | 2,991 |
+| The 7 s after that | 7 | 0 | | 16 | 153 |
+| A machine loses power, and returns | 20 | 0 | | 20 | 175 |
+| A zone is cut off | 12 | 79; with D, 14 | In second 9; 5 | 152; 104 | 2,191; 1,975 |
+| It is back | 12 | 0 | | 27 | 391 |
+| A zone is killed | 5 | 14; on a later build, 25 | | 190 | 2,607 |
+| It starts, cold | 25 | 1; 12 | In second 0; 10 | 31 | 707 |
+| Held steps to 1.5, 2, 2.5 and 3 times the peak | 5 each | 0 | | 18 to 22 | 214 to 250 |
+
+The later build had the outlines of the next section, and not D. The failures that we looked at were all in ranges with a starved server.
+
+With 2,700 clients, before the rules and with dearer gossip about servers, a zone's restart failed 13,147 calls and the pause still failed 50 a second after 12 s. With A and B the cut failed 6,137, and the cold start failed calls
+for 39 s. Those clients went without routes for most of that time, and we did not find out why.
+
+## 1,000 servers
+
+Calm, with a thinning of 50 and 15 clients, beside 24 servers with one. No call failed. These are the last three of five seconds, in percent of a core for the mean server.
+
+| | Loop | Queries | Tunnel, of two cores |
+|---|---|---|---|
+| 24 | 27, 25, 27 | 12, 13, 12 | 28, 27, 28 |
+| 1,000 | 29, 29, 31 | 13, 13, 13 | 29, 29, 30 |
+
+That is 1.08 times, while the planner was still evening out leaders. In the first two seconds it did more of that, and the figure was 1.3. The busiest loop was at 62%, and none stood out as the control range's. The model charges for messages, and not for planning:
+[that](simulated-scale.md) was measured earlier.
+
 ## Gossip of the map
 
 [Earlier](settling.md#left) we had calculated that sending generations first would save a third of gossip's processor time. We built it: a peer sends six numbers for each changed route, and the next pull asks for those that are still lacking.
