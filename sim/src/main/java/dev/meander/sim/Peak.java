@@ -302,7 +302,9 @@ final class Peak {
         String state = "%s %s %s"
                 .formatted(
                         Lists.transform(meters, Supplier::get),
-                        COUNTERS.stream().map(name -> total(name) - before.getOrDefault(name, 0L)).toList(),
+                        COUNTERS.stream()
+                                .map(name -> total(name) - before.getOrDefault(name, 0L))
+                                .toList(),
                         Maps.transformValues(counts.finish(), LongSummaryStatistics::getCount));
         timeline.add(() -> "%-15s %6d %5d %6d %5d  %s"
                 .formatted(
