@@ -106,6 +106,7 @@ public final class Leadership {
     private final long beganNanos;
     private OptionalLong orderedSuccessor = OptionalLong.empty();
     private long unappliedBytes;
+    private long proposedNanos;
 
     /** The range and its peers were no obstacle while this lasted, which it does for a tick at most. */
     private @Nullable Steady unobstructed;
@@ -229,7 +230,9 @@ public final class Leadership {
             unapplied.add(new Proposal(index, command, complete, lost));
             unappliedBytes += command.getSerializedSize();
             replica.account.addProposed(command.getSerializedSize());
-            batcher.proposed();
+            long now = services.loop().nanos();
+            batcher.proposed(now - proposedNanos);
+            proposedNanos = now;
             if (streamed == 0) {
                 replica.wake();
             }

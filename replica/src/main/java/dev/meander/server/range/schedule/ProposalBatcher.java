@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
  * leave as soon as the loop has no more work, and a sync starts as soon as the last one has ended.
  *
  * <p>There are two reasons for a period. An operator whose packets are dear may set one. And a straggler must log and apply each entry
- * by itself, so it catches up sooner on fewer. While writes overlap, leaders then propose only at the period's multiples on the version
+ * by itself, so it catches up sooner on fewer, if ranges have enough writes to merge. While writes overlap, leaders then propose only at the period's multiples on the version
  * clock, which all servers share. So a server's entries, its peers' and their replies travel in a few large batches.
  */
 public final class ProposalBatcher {
@@ -33,6 +33,9 @@ public final class ProposalBatcher {
 
     private long addedNanos;
 
+    /** Of the last few dozen entries, the share that followed another of their range so closely that a straggler's period saves some. */
+    private double mergeable;
+
     public ProposalBatcher(Loop loop, VersionClock clock, long periodMicros, Executor round) {
         this.loop = loop;
         this.clock = clock;
@@ -42,7 +45,7 @@ public final class ProposalBatcher {
     }
 
     public void setFeedsStraggler(boolean feeds) {
-        periodMicros = Math.max(setPeriodMicros, feeds ? STRAGGLER_PERIOD_MICROS : 0);
+        periodMicros = Math.max(setPeriodMicros, feeds && mergeable > 0.5 ? STRAGGLER_PERIOD_MICROS : 0);
     }
 
     /** Runs a task that proposes, in the next round or at the start of the next period. */
@@ -63,7 +66,9 @@ public final class ProposalBatcher {
         }
     }
 
-    public void proposed() {
+    /** So long after the range's last. */
+    public void proposed(long gapNanos) {
+        mergeable += ((gapNanos < 2000 * STRAGGLER_PERIOD_MICROS ? 1 : 0) - mergeable) / 32;
         openProposals++;
     }
 

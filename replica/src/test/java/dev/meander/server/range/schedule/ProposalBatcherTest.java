@@ -15,6 +15,7 @@ class ProposalBatcherTest {
     private final VersionClock clock = new VersionClock(host);
     private final List<Long> waits = new ArrayList<>();
     private final List<Long> moments = new ArrayList<>();
+    private long gapInRangeNanos = 1_000_000;
     private ProposalBatcher batcher = new ProposalBatcher(host, clock, 2000, host);
 
     @Test
@@ -59,13 +60,25 @@ class ProposalBatcherTest {
     @Test
     void writesGatherOnlyWhileAStragglerIsFed() {
         batcher = new ProposalBatcher(host, clock, 0, host);
+        write(1000, 110, 8000);
         batcher.setFeedsStraggler(true);
         write(1000, 110, 8000);
         batcher.setFeedsStraggler(false);
         write(1000, 110, 8000);
 
-        assertThat(moments.subList(200, 1000)).allMatch(micros -> micros % 8000 == 0);
-        assertThat(waits.subList(1000, 2000)).containsOnly(0L);
+        assertThat(moments.subList(1200, 2000)).allMatch(micros -> micros % 8000 == 0);
+        assertThat(waits.subList(2000, 3000)).containsOnly(0L);
+    }
+
+    @Test
+    void writesThatAreSpreadOverManyRangesDoNotWaitForAStraggler() {
+        batcher = new ProposalBatcher(host, clock, 0, host);
+        gapInRangeNanos = 100_000_000;
+        write(1000, 110, 8000);
+        batcher.setFeedsStraggler(true);
+        write(1000, 110, 8000);
+
+        assertThat(waits).containsOnly(0L);
     }
 
     private void write(int count, long apartMicros, long openMicros) {
@@ -75,7 +88,7 @@ class ProposalBatcherTest {
                 batcher.add(() -> {
                     waits.add(clock.now() - added);
                     moments.add(clock.now());
-                    batcher.proposed();
+                    batcher.proposed(gapInRangeNanos);
                     host.schedule(openMicros * 1000, () -> batcher.ended(1));
                 });
             });
