@@ -27,6 +27,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.FetchReply;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.Warmth;
 import java.util.ArrayList;
@@ -122,6 +123,33 @@ class ColdStartScenarioTest {
             }
         }
         assertThat(copies).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aServerIsGivenNeitherALeadNorALeaseUntilItHasLoaded(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(Stage.bike(0), PLACE);
+        stage.world.runFor(12 * SECONDS);
+        Key key = Stage.key(Stage.bike(0), PLACE);
+        Machine machine = stage.cluster.machines.getLast();
+        machine.stop(false);
+        stage.world.runFor(8 * SECONDS);
+        machine.drive.readNanos = 12 * SECONDS;
+        machine.start();
+        stage.world.runFor(3 * SECONDS);
+        long node = machine.host().self().getId();
+
+        stage.cluster.order(Order.newBuilder().setRange(stage.cluster.rangeOf(key).getId()).setLead(node));
+        stage.world.runFor(6 * SECONDS);
+
+        assertThat(machine.node().isLoading()).isTrue();
+        assertThat(machine.node().counters().getOrDefault("elections_won", 0L)).isZero();
+        assertThat(stage.cluster.rangeOf(key).getReadersList()).hasSize(2);
+        machine.drive.readNanos = MILLIS;
+        stage.cluster.await("its lease", 30, () -> stage.cluster.rangeOf(key).getReadersCount() == 3);
+        stage.lead(key, machine);
+        stage.finish();
     }
 
     private static long shareOnceWarm(long seed) {

@@ -640,6 +640,11 @@ public final class Replicas {
         }
 
         @Override
+        public boolean isLoading() {
+            return residency.isStarting();
+        }
+
+        @Override
         public boolean logHangs() {
             return syncMonitor.logHangs()
                     || (syncMonitor.otherWorkHangs() && all().stream().anyMatch(Replica::holdsBackEntries));

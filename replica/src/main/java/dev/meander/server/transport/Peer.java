@@ -57,6 +57,7 @@ final class Peer implements Quiescence.Peer {
     long reconnectedNanos;
     boolean full;
     boolean stopping;
+    boolean loading;
     boolean diskSlow;
     boolean logHangs;
 
@@ -172,6 +173,8 @@ final class Peer implements Quiescence.Peer {
         delayNanos = 1000 * Integer.toUnsignedLong(incoming.getDelayMicros());
         full = incoming.getDiskFull();
         stopping = incoming.getStopping();
+        changed |= loading != incoming.getLoading();
+        loading = incoming.getLoading();
         diskSlow = incoming.getDiskSlow();
         logHangs = incoming.getLogHangs();
     }

@@ -46,6 +46,9 @@ public final class Peers {
 
         boolean isImporting();
 
+        /** Whether it has yet to load the ranges that it started with. */
+        boolean isLoading();
+
         /** Whether it has done so for longer than a write waits. */
         boolean logHangs();
 
@@ -246,6 +249,12 @@ public final class Peers {
     public boolean isStopping(long node) {
         Peer peer = peers.get(node);
         return node == services.node() ? stopping : peer != null && peer.stopping;
+    }
+
+    /** Whether the node, which may be this one, has yet to load the ranges that it started with. */
+    public boolean isLoading(long node) {
+        Peer peer = peers.get(node);
+        return node == services.node() ? host.isLoading() : peer != null && peer.loading;
     }
 
     /** Whether that peer says that its machine is keeping it from running. */
@@ -458,6 +467,7 @@ public final class Peers {
                     .setDiskFull(!host.hasRoom())
                     .setLogHangs(host.logHangs())
                     .setStopping(stopping)
+                    .setLoading(hasFrames() && host.isLoading())
                     .setStartsMet(services.tokens().startsMet())
                     .setDelayMicros((int) (starvation.delayNanos() / 1000))
                     .setStraggling(starvation.isStraggling());

@@ -298,7 +298,7 @@ public final class Leadership {
 
     private void handOverIfOrdered(long nowNanos) {
         if (orderedSuccessor.isPresent() && nowNanos - beganNanos >= MIN_TENURE_NANOS) {
-            if (isSteady()) {
+            if (isSteady() && !peers.isLoading(orderedSuccessor.getAsLong())) {
                 handOver(orderedSuccessor.getAsLong());
             }
             orderedSuccessor = OptionalLong.empty();
@@ -664,7 +664,16 @@ public final class Leadership {
             return replica.replicated()
                     && (member == replica.self() || services.settings().get(Setting.FOLLOWER_READS) == 1)
                     && !peers.isStopping(Ids.nodeOf(member))
-                    && !peers.isStraggling(Ids.nodeOf(member));
+                    && !peers.isStraggling(Ids.nodeOf(member))
+                    && !isLeftToLoad(member);
+        }
+
+        /** As a reader it would hold up writes, and spend on searches the time that its loading needs. */
+        private boolean isLeftToLoad(long member) {
+            return peers.isLoading(Ids.nodeOf(member))
+                    && !peers.isLoading(services.node())
+                    && member != replica.descriptor().getJoining()
+                    && !replica.descriptor().getReadersList().contains(member);
         }
 
         @Override

@@ -303,9 +303,9 @@ public final class Residency implements ReplicaHost.Memory {
                 .forEach(this::load);
     }
 
-    /** More readers than cores would only starve the loop, which has elections to hold meanwhile. */
+    /** A reader waits for the loop between two ranges, so at a start each core has two. More would starve the loop. */
     private int mostReads() {
-        return starting ? Math.min(services.loop().processors(), Disk.MOST_READS) : MAX_READS;
+        return starting ? Math.min(2 * services.loop().processors(), Disk.MOST_READS) : MAX_READS;
     }
 
     private void resumeReads() {
