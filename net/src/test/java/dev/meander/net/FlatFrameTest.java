@@ -85,7 +85,7 @@ class FlatFrameTest {
                     bytes == 0 ? null : claim,
                     bytes == 500,
                     ByteString.copyFrom(rows));
-            Pong pong = new Pong(HEADER, 15, 16);
+            Pong pong = new Pong(HEADER, 15, 16, 17);
             server.run(() -> {
                 link.send(Samples.rows(1, 10));
                 // More room is asked for than is used.

@@ -124,12 +124,6 @@ public final class Wire {
         return 0;
     }
 
-    /** Whether a start of this node loads the range before others. If all start together, each range is thus soon on one. */
-    public static boolean loadsFirst(RangeDescriptor range, long node) {
-        int voters = range.getMembers().getVotersCount();
-        return voters > 0 && Ids.nodeOf(range.getMembers().getVoters(Math.floorMod(range.getId(), voters))) == node;
-    }
-
     /** The reply's failure. A link that was closed for its credentials makes it {@code UNAUTHORIZED}. */
     public static Failure failureOf(Message reply) {
         Failure failure = reply.getFailure();

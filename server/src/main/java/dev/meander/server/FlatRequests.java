@@ -72,7 +72,7 @@ final class FlatRequests implements Entrance.Service {
             messages.handle(link, ping.toMessage(), ticket);
         } else {
             Ping testimony = reads.testimony();
-            new Pong(header, testimony.getWitness(), testimony.getToken()).sendOn(link);
+            new Pong(header, testimony.getWitness(), testimony.getToken(), testimony.getUnloaded()).sendOn(link);
         }
     }
 

@@ -203,6 +203,33 @@ class ColdStartScenarioTest {
         assertThat(loaded.size()).isLessThan(2 * places.size());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void searchesOfGroundThatNoServerHasLoadedWaitInTheClient(long seed) {
+        List<Point> places =
+                IntStream.range(0, 60).mapToObj(i -> new Point(i, i)).toList();
+        Stage stage = restartedWithGroundAt(places, seed);
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 2 * SECONDS);
+        List<Result> results = new ArrayList<>();
+        List<Message> inVain = new ArrayList<>();
+        stage.world.runFor(2500 * MILLIS);
+        stage.cluster.network.setCensor(message -> {
+            if (message.getQueryReply().getLoading() && message.getQueryReply().getAnsweredCount() == 0) {
+                inVain.add(message);
+            }
+            return message;
+        });
+
+        for (int i = 0; i < 600; i++) {
+            stage.client.read(Question.search(new Area.Circle(places.get(i % 60), 1)), Pace.EAGER, results::add);
+            stage.world.runFor(5 * MILLIS);
+        }
+        stage.cluster.await("the answers", 30, () -> results.size() == 600);
+
+        assertThat(results).allSatisfy(result -> assertThat(result.hits()).hasSize(1));
+        assertThat(inVain).hasSizeLessThan(30);
+    }
+
     private static Stage restartedWithGroundAt(List<Point> places, long seed) {
         Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
         for (int i = 0; i < places.size(); i++) {

@@ -49,6 +49,7 @@ public final class Queries {
     private volatile Map<Long, String> outages = Map.of();
 
     private volatile boolean confirmed;
+    private volatile int unloaded;
 
     public Queries(Services services, Replicas replicas) {
         this.services = services;
@@ -81,6 +82,7 @@ public final class Queries {
             public Ping testimony() {
                 return Ping.newBuilder()
                         .setWitness(confirmed ? services.node() : 0)
+                        .setUnloaded(unloaded)
                         .setToken(WitnessTokens.token(
                                 replicas.rollback.boot(), services.tokens().startsMet()))
                         .build();
@@ -114,6 +116,7 @@ public final class Queries {
 
     public void tick() {
         confirmed = replicas.rollback.confirmed();
+        unloaded = replicas.unloaded();
         logs.forEach(ReadLog::collect);
         // A load may also be given up.
         endLoads();

@@ -387,6 +387,11 @@ public final class Replicas {
         return residency.loadsWholeForSearch(replica);
     }
 
+    /** See {@link Residency#unloaded}. */
+    public int unloaded() {
+        return residency.unloaded();
+    }
+
     /** Whether all its rows are being read, or are about to be. */
     public boolean isAwaited(Replica replica) {
         return residency.isAwaited(replica);

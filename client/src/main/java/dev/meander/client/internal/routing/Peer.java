@@ -3,6 +3,7 @@ package dev.meander.client.internal.routing;
 import static dev.meander.client.internal.routing.FailureDetector.NEVER;
 
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.LoadOrder;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
@@ -58,6 +59,11 @@ public final class Peer {
     Warmth warmth = Warmth.WARM;
 
     long warmthNanos;
+
+    /** While it is loading: how far it has come, by {@link LoadOrder}, and when that is to be asked again. */
+    int unloaded;
+
+    long askProgressNanos = NEVER;
 
     /** The last call found a server of another cluster at its address. */
     boolean displaced;
@@ -119,6 +125,11 @@ public final class Peer {
 
     public boolean isLoading() {
         return warmth == Warmth.LOADING;
+    }
+
+    /** False only if it has said so. */
+    boolean hasLoaded(RangeDescriptor range) {
+        return !isLoading() || LoadOrder.priority(range, node()) > unloaded;
     }
 
     boolean isCold() {

@@ -37,6 +37,7 @@ public final class Peers {
     /** About the time that a page of a large answer takes to come. */
     private static final long PAGE_NANOS = 1_000_000;
 
+    private static final long PROGRESS_NANOS = 300_000_000;
     private static final long MIN_SLOW_NANOS = 2_000_000;
 
     /** Linux holds back a bare acknowledgement for 40 ms, in case data comes for it to ride on. */
@@ -308,6 +309,17 @@ public final class Peers {
         }
         if (peer.callDetector.isDown(now)) {
             watch(peer);
+        }
+    }
+
+    /** Asks a loading server now and then how far it has come. That spares it all searches of the ground that it lacks. */
+    void followLoading(Peer peer, long now) {
+        if (peer.isLoading() && now >= peer.askProgressNanos) {
+            peer.askProgressNanos = Long.MAX_VALUE;
+            ping(peer, reply -> {
+                peer.unloaded = reply.getPing().getUnloaded();
+                peer.askProgressNanos = loop.nanos() + PROGRESS_NANOS;
+            });
         }
     }
 

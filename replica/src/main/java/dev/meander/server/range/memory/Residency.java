@@ -8,7 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.RangeKind;
-import dev.meander.protocol.Wire;
+import dev.meander.protocol.LoadOrder;
 import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.core.Replica;
@@ -188,15 +188,17 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     /**
-     * True if a search had better wait for the whole range, which is then loaded next. Where all ranges fit, reading
-     * pages meanwhile would take the threads and the time that loading needs.
+     * True if a search had better wait for the whole range, which is then loaded next, or at a start in its turn. Where all
+     * ranges fit, reading pages meanwhile would take the threads and the time that loading needs.
      */
     public boolean loadsWholeForSearch(Replica replica) {
         if (!allFit || isImportedInto(replica) || !isLoadable(replica)) {
             return false;
         }
         replica.usedNanos = services.loop().nanos();
-        load(replica);
+        if (!starting) {
+            load(replica);
+        }
         return true;
     }
 
@@ -280,27 +282,37 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     /**
-     * Of the ranges that fit, loads those that were used last. At a start where all fit the homes come last, since they
-     * serve by the row meanwhile, and searches wait for the ground.
+     * Of the ranges that fit, loads those that were used last. At a start where all fit, the ground comes first, in its
+     * {@link LoadOrder}. The homes serve by the row meanwhile.
      */
     private void fill() {
-        if (starting && allFit) {
-            table.overlapping(Span.GROUND).stream()
-                    .filter(replica ->
-                            Wire.loadsFirst(replica.descriptor(), services.node()) && !imported.containsKey(replica))
-                    .forEach(this::loadIfRoom);
-        }
         int free = (!allFit ? 1 : leftOnDisk.isEmpty() ? mostReads() : readsForImport) - reads - wanted.size();
         if (free <= 0) {
             return;
         }
         table.all().stream()
                 .filter(replica -> isLoadable(replica) && !isAwaited(replica) && !imported.containsKey(replica))
-                .sorted(Comparator.comparing(
-                                (Replica replica) -> starting && allFit && replica.kind() == RangeKind.HOME)
+                .sorted(Comparator.comparingInt((Replica replica) -> -priority(replica))
                         .thenComparingLong(replica -> -replica.usedNanos))
                 .limit(free)
                 .forEach(this::load);
+    }
+
+    private int priority(Replica replica) {
+        return starting && allFit && replica.kind() == RangeKind.GROUND
+                ? LoadOrder.priority(replica.descriptor(), services.node())
+                : 0;
+    }
+
+    /** The highest {@link LoadOrder} priority among the ground that a start has yet to load, or 0. */
+    public int unloaded() {
+        return !starting
+                ? 0
+                : table.overlapping(Span.GROUND).stream()
+                        .filter(this::isLoadable)
+                        .mapToInt(this::priority)
+                        .max()
+                        .orElse(0);
     }
 
     /** A reader waits for the loop between two ranges, so at a start each core has two. More would starve the loop. */
