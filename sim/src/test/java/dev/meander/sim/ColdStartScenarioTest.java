@@ -15,6 +15,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
+import dev.meander.server.range.core.Replica;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
@@ -31,6 +32,7 @@ import dev.meander.wire.Order;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.Warmth;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -128,10 +130,7 @@ class ColdStartScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aServerIsGivenNeitherALeadNorALeaseUntilItHasLoaded(long seed) {
-        Stage stage = new Stage(seed, 3, Map.of());
-        stage.put(Stage.bike(0), PLACE);
-        stage.world.runFor(12 * SECONDS);
-        Key key = Stage.key(Stage.bike(0), PLACE);
+        Stage stage = withGroundAt(PLACES, seed);
         Machine machine = stage.cluster.machines.getLast();
         machine.stop(false);
         stage.world.runFor(8 * SECONDS);
@@ -139,16 +138,21 @@ class ColdStartScenarioTest {
         machine.start();
         stage.world.runFor(3 * SECONDS);
         long node = machine.host().self().getId();
+        Collection<Replica> ground = machine.node().groundReplicas();
 
-        stage.cluster.order(Order.newBuilder().setRange(stage.cluster.rangeOf(key).getId()).setLead(node));
+        ground.forEach(replica ->
+                stage.cluster.order(Order.newBuilder().setRange(replica.id()).setLead(node)));
         stage.world.runFor(6 * SECONDS);
 
         assertThat(machine.node().isLoading()).isTrue();
-        assertThat(machine.node().counters().getOrDefault("elections_won", 0L)).isZero();
-        assertThat(stage.cluster.rangeOf(key).getReadersList()).hasSize(2);
+        assertThat(ground).noneMatch(replica -> replica.raft().isLeader());
+        assertThat(ground).noneMatch(replica -> replica.mayAnswer(machine.loop().nanos()));
         machine.drive.readNanos = MILLIS;
-        stage.cluster.await("its lease", 30, () -> stage.cluster.rangeOf(key).getReadersCount() == 3);
-        stage.lead(key, machine);
+        stage.cluster.await(
+                "its leases",
+                30,
+                () -> ground.stream().allMatch(replica -> replica.mayAnswer(machine.loop().nanos())));
+        stage.lead(Stage.key(Stage.bike(0), PLACES.getFirst()), machine);
         stage.finish();
     }
 
@@ -230,13 +234,18 @@ class ColdStartScenarioTest {
         assertThat(inVain).hasSizeLessThan(30);
     }
 
-    private static Stage restartedWithGroundAt(List<Point> places, long seed) {
+    private static Stage withGroundAt(List<Point> places, long seed) {
         Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
         for (int i = 0; i < places.size(); i++) {
             stage.put(Stage.bike(i), places.get(i));
             stage.split(Stage.key(Stage.bike(i), places.get(i)));
         }
         stage.world.runFor(12 * SECONDS);
+        return stage;
+    }
+
+    private static Stage restartedWithGroundAt(List<Point> places, long seed) {
+        Stage stage = withGroundAt(places, seed);
         for (Machine machine : stage.cluster.machines) {
             machine.stop(false);
             machine.drive.readNanos = 600 * MILLIS;
