@@ -27,7 +27,9 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Packs](packs.md) | Blocks store rows as replies carry them: 20.6 bytes an item, not 39.9, and about half the server CPU for 10,000 results. Long random ids gain far less. [One row format](row-format.md) replaced them. |
 | [One row format](row-format.md) | The stored row is the same bytes in logs, blocks and replies, for 15 bytes more a copy. Nothing that is stored changed. |
 | [Flat blocks](flat-blocks.md) | Rounded positions, vectors and rows ready for the wire take a quarter off a search. Appending rows lost to keeping them in order. What is left is waiting for memory. |
-| [Huge pages under ZGC](huge-pages.md) | A server asks for them itself, once it has started, and saves 3% to 8% of its CPU. G1 and Shenandoah were no better. |
+| [Starting with cold code](cold-code.md) | The two compilers had equal shares, so servers ran in the interpreter. A cache from a rehearsal, G1, and a lower priority for the optimizing compiler fail a third fewer calls. |
+| [Starting full servers under load](starting-under-load.md) | Loading servers were handed leads, leases and searches that they could not serve. They now get none, and clients know what they have loaded. |
+| [Huge pages under ZGC](huge-pages.md) | A server asked for them itself, and saved 3% to 8% of its CPU. That went [with ZGC](cold-code.md). |
 | [Loading](loading.md) | Without an object for each row, a start takes a seventh less. Storing blocks as memory has them would save about a fifth of one, and was not built. |
 | [Applying a round at once](applying-rounds.md) | One batch for a round spares the loop 3% to 7%. Overlapping the cache misses of different ranges gained nothing. |
 | [Fields, pages and polygons](fields.md) | The scan filters, with a summary in each node: 2.5 to 6.1 times less CPU than PostGIS, against an aim of 10. Sketches then saved a fifth to a quarter. Polygons stop at 2,000 vertices. |
@@ -127,7 +129,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A hard limit on memory](memory-budget.md) | Room is reserved before each load, so a search no longer kills servers with small heaps. Loading whole ranges is safe and slow: a median of 545 ms. [Cold ground](cold-ground.md) replaced that. |
 | [Cold ground](cold-ground.md) | Ranges are cached in pages, still on the heap. A cold search takes about 6 reads and 1.1 to 1.5 ms of CPU, against some 50 µs in memory. |
 | [Homes larger than memory](cold-homes.md) | Homes are cached by the row: a cold move's median is 8.3 ms against 5.0 at 2,000 a second, but 60 against 5.3 at 10,000. |
-| [The garbage collector](collector.md) | ZGC ends the pauses of a full server: 1.6 ms at most, not 20. Small heaps use G1. Shenandoah was given up, since it corrupted the heap. |
+| [The garbage collector](collector.md) | ZGC ends the pauses of a full server: 1.6 ms at most, not 20. G1 has [since returned](cold-code.md), for its quicker start. Shenandoah was given up, since it corrupted the heap. |
 | [Who can read the files](file-modes.md) | Folders and files are made for their owner alone, whatever the umask, and a server closes an older folder as it starts. |
 | [Fifteen million copies in 8 GB](full-size-memory.md) | UUIDs take 16 bytes, ranges get all that the heap can spare, and memory is freed in slices. |
 | [A cold start](cold-start.md) | Clients took a loading range for an outage. They now wait, and one full server restarts with no failed call. Loading is no faster, and pages as a stopgap lost again. |
