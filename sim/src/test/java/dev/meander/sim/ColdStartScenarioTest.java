@@ -151,7 +151,8 @@ class ColdStartScenarioTest {
         stage.cluster.await(
                 "its leases",
                 30,
-                () -> ground.stream().allMatch(replica -> replica.mayAnswer(machine.loop().nanos())));
+                () -> ground.stream()
+                        .allMatch(replica -> replica.mayAnswer(machine.loop().nanos())));
         stage.lead(Stage.key(Stage.bike(0), PLACES.getFirst()), machine);
         stage.finish();
     }
