@@ -63,11 +63,24 @@ The pulse and the order of a pass changed together. At 108,000 entries were too 
   On a slow network, or with a disk of a server's own, it stays on.
 - **A follower behind the gate acknowledges with its report,** also when the offer comes after the entry. That takes back two of the five messages that sending first adds. It was not timed by itself.
 
+Together, in one run of the thin scene at c0a7dd29, a write took 5.6 ms and 17 at p99, where an earlier run had 8.4 and 22. **The servers took 682 µs an operation, where that one had 658.**
+
+### A straggler needs the pulse
+
+Without the pulse, a simulated server that had been slowed for 11 s took 15 s or more to catch up. A leader's rounds just get more frequent when it has time, but a follower that is behind must log and apply each entry as it was made. With a period of 8 ms the
+range made a seventh of the entries, and the other two servers were 52% busy and not 74%. So leaders keep that period while a peer straggles. Over four seeds the catching up took 9 to 15 s with it, and 11 to 17 without.
+
+Our first form ended the period when the straggler fell silent, which it does for seconds at a time. The second also paced thin load, where each write is another range's. It now holds only while most entries closely follow another of their range.
+
+Much of the spread between seeds is the simulator's. It prices work as it is begun, so a large batch that a server takes just before its starvation ends stays four times as dear.
+
 ## What was not
 
 - **A core for each loop** had been the best row of [six earlier turns](streams.md#each-change-by-itself). Here it was the worst, twice, with passes half as long again. We do not know why. Two virtual cores may be one real one, and a program cannot see that.
 - **Making the queries give way** takes a fifth off a write at saturation, and nothing below. Searches are the main job, and at nice 5 they also give way to the compiler, merges and other programs.
 - **The loop syncing by itself** saves a quarter of the CPU at thin load, as it did in the model. But every hop then waits for somebody's sync.
+- **Ticks in slices.** With 280 replicas a tick takes 3 ms, and a write visits some loop a dozen times. We guessed that slices of 0.2 ms would take 0.5 ms off its mean. In six turns each on six idle servers, the medians were 4.07 ms with them and 4.17 without,
+  and the p99s 10 to 14 against 12 to 37. They cost 2% more CPU and 4% more batches, and searches gained nothing. The code is in the commit "Do a tick's work in slices".
 - **Fewer hops.** Between separate machines a write is nine hops of about 3 ms, and each of these would save one. They were counted, and not built.
 
 | Change | Why not |

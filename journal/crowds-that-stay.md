@@ -65,8 +65,27 @@ had been there to prevent. We have no timeline of those runs, and other changes 
 
 **All three rules are reverted.** The wrong guess was that one good run with spreading forbidden, and short runs on three servers, would show the tail.
 
+## A second try
+
+This time each server logged the signals by which it counts as busy. The build was c0a7dd29 with the first two rules, in a simpler form: a crowd's growth counts half, and the loop's share is squared. Each column is one run on the idle machine, of which the host withheld
+10 s or less. No checked answer was wrong.
+
+| | Split at 12,000 writes a second | Split at 48,000 |
+|---|---|---|
+| Failed calls | 0 | **773** |
+| Write p50 / p99, ms | 40 / 237 | 36 / **3,211** |
+| Query p99 at the stadium, ms | 8.5 | **889** |
+| Servers asked for 1 km, p99 | 7 | 5 |
+| Replicas moved; in the last 20 s | 18; 2 | 20; 15 |
+
+**It is the larger pieces that harm the tail.** The second run was calm for 55 s. Then one server's round trips rose to 130 ms for a moment, and the planner split the crowd and began to move it. That took the crowd's entries past 50 ms, so it
+split and moved more, and writes timed out for 10 s. We take the cause for the notes that a split or a copy of so hot a range must carry. It made no write quicker either, which we had expected from the runs on three servers.
+
+**The other two rules did not keep the crowd on three servers.** Its loops counted as half full. But in the 5 s in which the spreading began, late ticks and slow entries rose too, and those count as before. Our samples do not show which came first.
+With the planner as it is, a run with [switches](a-writes-timeline.md) moved 15 replicas and failed no call. So none of the rules is kept.
+
+In that run a write took 42 to 55 ms, and 34 to 43 without rests. Sending before syncing changed nothing that showed. What is left is a machine whose loops wait for a core half as long as they run, and one disk under 24 servers.
+
 ## Not measured
 
-A large machine on a dear network, where one leader takes all of a crowd's calls. Nor which of the three rules harms the tail.
-
-Even a whole crowd's write is two commits, which took 8.4 ms in the thin scene on this rig. In a cluster of five or more a busy leader syncs before it sends, so that is four syncs in a row on a disk that 24 servers share. That is the next thing to try.
+A large machine on a dear network, where one leader takes all of a crowd's calls.
