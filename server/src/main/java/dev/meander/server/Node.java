@@ -1,5 +1,6 @@
 package dev.meander.server;
 
+import dev.meander.server.range.schedule.TickWork;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
@@ -87,6 +88,7 @@ public final class Node {
 
     private final NodeConfig config;
     private final Loop loop;
+    private final TickWork tickWork;
     private final Network network;
     private final Owner owner;
     private final Services services;
@@ -120,6 +122,7 @@ public final class Node {
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
         this.config = config;
         this.loop = loop;
+        this.tickWork = new TickWork(loop, this::mayTick);
         this.network = network;
         this.owner = owner;
         Disk.Recovered recovered = disk.recover();
@@ -287,13 +290,22 @@ public final class Node {
             return;
         }
         loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
-        if (shownCluster() != host.cluster() || recovery.isWaking()) {
-            return;
+        if (mayTick()) {
+            tickWork.finish();
+            queries.tick();
+            replicas.tick(tickWork);
+            tickWork.add(writes::tick);
+            tickWork.add(this::tickServices);
+            tickWork.start();
         }
-        queries.tick();
-        replicas.tick();
-        writes.tick(loop.nanos());
-        drops.tick(loop.nanos());
+    }
+
+    private boolean mayTick() {
+        return !requestChecks.isClosed() && shownCluster() == host.cluster() && !recovery.isWaking();
+    }
+
+    private void tickServices(long nowNanos) {
+        drops.tick(nowNanos);
         barriers.tick();
         feeds.tick(loop.nanos());
         relay.tick(loop.nanos());
