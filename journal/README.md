@@ -171,7 +171,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The stadium](stadium.md) | A surge is the work that a range's size does not explain. Spreading failed on decoding notes: filtering them first cut 202,013 failed queries to 1,058. Continued in the next entry. |
 | [A surge on saturated servers](saturated-surge.md) | Earlier splits, shared leads and calls in bursts: 400 modelled servers took 32,000 writes a second in one cell with no failure. Searches that need every piece cannot be spread. |
 | [A crowd on few servers](crowds.md) | Spreading a surge made the packets that made it spread. A crowd now stays put until a server is short of room, and its writes are gathered: a search asks 4 to 6 servers, not 21. It supersedes much of the two entries above, and still fails writes among 102 simulated servers. |
-| [A crowd that stays whole](crowds-that-stay.md) | Spreading the stadium made no write quicker, and splitting it made them slower. Putting both off on larger machines halved the median, but two runs of three then had a far worse tail. Reverted. |
+| [A crowd that stays whole](crowds-that-stay.md) | Spreading the stadium made no write quicker, and splitting it made them slower. Putting both off on larger machines halved the median, but two runs of three then had a far worse tail. Reverted. A second try showed that larger pieces cause that tail. |
 | [The control range](control-range.md) | Only the roster and the expected import are replicated. Each server pulls the map from three peers, and planning runs beside the loop. |
 | [A slow control leader](slow-control.md) | Raft's messages queued behind reports. With both paced by size, 1,000 simulated servers keep one leader, where one fell every 7 s. That this caused the real failure is unproved. |
 | [A thousand simulated servers](simulated-scale.md) | The control leader stays under half a core, mostly by measuring better, with a quarter of the messages. A layout by tree takes 37 s, not 70; [slow control](slow-control.md) has later times. |

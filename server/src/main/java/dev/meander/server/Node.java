@@ -1,6 +1,5 @@
 package dev.meander.server;
 
-import dev.meander.server.range.schedule.TickWork;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
@@ -88,7 +87,6 @@ public final class Node {
 
     private final NodeConfig config;
     private final Loop loop;
-    private final TickWork tickWork;
     private final Network network;
     private final Owner owner;
     private final Services services;
@@ -122,7 +120,6 @@ public final class Node {
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
         this.config = config;
         this.loop = loop;
-        this.tickWork = new TickWork(loop, this::mayTick);
         this.network = network;
         this.owner = owner;
         Disk.Recovered recovered = disk.recover();
@@ -290,22 +287,13 @@ public final class Node {
             return;
         }
         loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
-        if (mayTick()) {
-            tickWork.finish();
-            queries.tick();
-            replicas.tick(tickWork);
-            tickWork.add(writes::tick);
-            tickWork.add(this::tickServices);
-            tickWork.start();
+        if (shownCluster() != host.cluster() || recovery.isWaking()) {
+            return;
         }
-    }
-
-    private boolean mayTick() {
-        return !requestChecks.isClosed() && shownCluster() == host.cluster() && !recovery.isWaking();
-    }
-
-    private void tickServices(long nowNanos) {
-        drops.tick(nowNanos);
+        queries.tick();
+        replicas.tick();
+        writes.tick(loop.nanos());
+        drops.tick(loop.nanos());
         barriers.tick();
         feeds.tick(loop.nanos());
         relay.tick(loop.nanos());

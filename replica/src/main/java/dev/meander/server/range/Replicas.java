@@ -1,6 +1,5 @@
 package dev.meander.server.range;
 
-import dev.meander.server.range.schedule.TickWork;
 import static dev.meander.server.base.Counters.Event.BAD_BLOCKS;
 import static dev.meander.server.base.Counters.Event.STALE_DISKS_SEEN;
 
@@ -418,8 +417,7 @@ public final class Replicas {
         scheduler.addTask(task);
     }
 
-    /** Leaves all that grows with the number of replicas to {@code work}. */
-    public void tick(TickWork work) {
+    public void tick() {
         long now = services.loop().nanos();
         peers.countTick();
         boolean turn = peers.ticks() % intervals.turn() == 0;
@@ -432,30 +430,18 @@ public final class Replicas {
         boolean all = !peers.tick(now) || turn;
         if (all || stirring) {
             stirring = false;
-            for (Replica replica : all()) {
-                work.add(nowNanos -> {
-                    tick(replica, nowNanos, all);
-                    if (turn && replica.status != Status.REMOVED) {
-                        reviewMembership(replica);
+            for (Replica replica : List.copyOf(all())) {
+                tick(replica, now, all);
+                if (turn) {
+                    if (snapshotReceiver.isStranded(replica) && replica.raft().leader() != 0) {
+                        askForCopy(replica, replica.raft().leader());
                     }
-                });
+                    lifecycle.removeIfGarbage(replica);
+                }
             }
-            work.add(nowNanos -> {
-                residency.tick(nowNanos);
-                raiseCeilingIfDue();
-            });
+            residency.tick(now);
+            raiseCeilingIfDue();
         }
-        work.add(this::tickStores);
-    }
-
-    private void reviewMembership(Replica replica) {
-        if (snapshotReceiver.isStranded(replica) && replica.raft().leader() != 0) {
-            askForCopy(replica, replica.raft().leader());
-        }
-        lifecycle.removeIfGarbage(replica);
-    }
-
-    private void tickStores(long now) {
         if (confirmed()) {
             quarantine.outside(all().stream().map(Replica::span)).forEach(lifecycle::erase);
             lifecycle.eraseNeedlessRemnants();
