@@ -67,7 +67,7 @@ Together, in one run of the thin scene at c0a7dd29, a write took 5.6 ms and 17 a
 
 ### A straggler needs the pulse
 
-Without the pulse, a simulated server that had been slowed for 11 s took 15 s or more to catch up. A leader's rounds just get more frequent when it has time, but a follower that is behind must log and apply each entry as it was made. With a period of 8 ms the
+Without the pulse, a simulated server that had been slowed for 11 s took up to 17 s to catch up. A leader's rounds just get more frequent when it has time, but a follower that is behind must log and apply each entry as it was made. With a period of 8 ms the
 range made a seventh of the entries, and the other two servers were 52% busy and not 74%. So leaders keep that period while a peer straggles. Over four seeds the catching up took 9 to 15 s with it, and 11 to 17 without.
 
 Our first form ended the period when the straggler fell silent, which it does for seconds at a time. The second also paced thin load, where each write is another range's. It now holds only while most entries closely follow another of their range.

@@ -78,7 +78,7 @@ This time each server logged the signals by which it counts as busy. The build w
 | Servers asked for 1 km, p99 | 7 | 5 |
 | Replicas moved; in the last 20 s | 18; 2 | 20; 15 |
 
-**It is the larger pieces that harm the tail.** The second run was calm for 55 s. Then one server's round trips rose to 130 ms for a moment, and the planner split the crowd and began to move it. That took the crowd's entries past 50 ms, so it
+**That points to the larger pieces as what harms the tail.** The second run was calm for 55 s. Then one server's round trips rose to 130 ms for a moment, and the planner split the crowd and began to move it. That took the crowd's entries past 50 ms, so it
 split and moved more, and writes timed out for 10 s. We take the cause for the notes that a split or a copy of so hot a range must carry. It made no write quicker either, which we had expected from the runs on three servers.
 
 **The other two rules did not keep the crowd on three servers.** Its loops counted as half full. But in the 5 s in which the spreading began, late ticks and slow entries rose too, and those count as before. Our samples do not show which came first.
