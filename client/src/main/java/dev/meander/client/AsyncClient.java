@@ -205,7 +205,8 @@ public final class AsyncClient implements AutoCloseable {
         }
         BulkLoad load = new BulkLoad(specs(writes));
         return this.<BulkLoad>call((scope, done) -> load.insert(scope, () -> done.accept(load)))
-                .thenCompose(inserted -> inserted.writeRest(loops));
+                .handle((inserted, failure) -> failure == null ? load.writeRest(loops) : load.failRest(failure))
+                .thenCompose(outcomes -> outcomes);
     }
 
     public CompletableFuture<Optional<Item>> get(String layer, String id) {

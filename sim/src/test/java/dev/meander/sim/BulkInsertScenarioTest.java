@@ -208,6 +208,32 @@ class BulkInsertScenarioTest {
         stage.finish();
     }
 
+    /** The importer writes each row in doubt again, by itself, and a batch of a large cluster goes to dozens of homes. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aHomeThatAnswersTooLateLeavesOnlyItsOwnRowsInDoubt(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.rest();
+        stage.client.readNow(Question.get(Stage.bike(0)));
+        Span late = Wire.span(stage.cluster.rangeOf(Stage.bike(0).stored().homeKey()));
+        stage.cluster.network.setCensor(message ->
+                message.hasInsertReply() && message.getInsertReply().getSpan().equals(Wire.of(late))
+                        ? message.toBuilder().setCall(0).build()
+                        : message);
+        List<Outcome> outcomes = load(stage, 40);
+        stage.cluster.await("the outcomes", 15, () -> !outcomes.isEmpty());
+
+        assertThat(outcomes).anyMatch(Outcome::saved);
+        assertThat(outcomes)
+                .extracting(outcome -> outcome.saved() ? null : outcome.error().code())
+                .isEqualTo(IntStream.range(0, 40)
+                        .mapToObj(
+                                i -> late.contains(Stage.bike(i).stored().homeKey()) ? ErrorCode.OUTCOME_UNKNOWN : null)
+                        .toList());
+        stage.cluster.network.setCensor(message -> message);
+        stage.finish();
+    }
+
     @Test
     void itemsStayPackedWhileTheGroundSplitsUnderThem() {
         Stage stage = new Stage(1, 6, Map.of());

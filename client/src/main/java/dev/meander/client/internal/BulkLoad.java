@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -113,6 +114,18 @@ public final class BulkLoad {
                 done.run();
             }
         }));
+    }
+
+    /** After the first half has failed. What other homes have saved stays saved, or the caller would write all of it again, unpacked. */
+    public CompletableFuture<List<Outcome>> failRest(Throwable failure) {
+        if (!(failure instanceof MeanderException error)
+                || Arrays.stream(outcomes).allMatch(Objects::isNull)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        Outcome failed = new Outcome(0, false, error);
+        return CompletableFuture.completedFuture(Arrays.stream(outcomes)
+                .map(outcome -> outcome == null ? failed : outcome)
+                .toList());
     }
 
     /** The second half, in the time that the first has left. Gives the outcomes of all the writes. */
