@@ -44,3 +44,23 @@ items, which is the old rule. The servers need no change. `VersionClockScenarioT
 An insert that times out still leaves its whole batch in doubt, and those 16,000 rows at most go singly. That no longer spreads to other batches.
 
 Neither change had run on many machines when this was written.
+
+## One late home unpacked its whole batch
+
+A later import on 400 servers, of a build on the way to 0.7.0, ran at 1.1 million rows a second, where 0.5.0's had done 2.4 million. The machines were 13% busy, some had lost half their time to their hosts, and loaders stood still for 20 to 40 s at a time.
+These are the servers' counters from two tries, summed.
+
+| | First | Second |
+|---|---|---|
+| Rows inserted packed | 85.8 million | 30.2 million |
+| Rows written singly as well | 18.4 million | 6.9 million |
+| Changes that a home gave up waiting for, and finished one by one | 1.0 million | 1.1 million |
+| The most single writes on one server; the median | 280,000; 19,000 | 76,000; 13,000 |
+| Calls to the ground that were refused as misrouted | 3.5 million | 2.8 million |
+
+All rows were new, so the second row should be empty. A batch goes to all the homes of its loader's share, which were dozens. When one of them had not answered by the timeout, the call failed as a whole, and the importer wrote all 16,000 rows again one by one.
+Those fell on the same few homes, the slow one among them, and a loader with one lane reads nothing meanwhile. Now the rows that other homes have saved stay saved. **That has been seen only in the simulator, and how much of the gap it closes is not known.**
+
+We first suspected the misrouted calls. They come to about 7,000 a server, which fits one for each range whose leader its map had wrong after the layout. Each should cost one round trip, and not a stall. We have not traced them.
+
+What remains is that an insert waits for every ground range that it touches, and a loader for its oldest batch. So the slowest server sets the pace. Only 5 servers stepped aside as stragglers, since an import is given 10 s of starvation without a break.
