@@ -41,7 +41,7 @@ final class Doubles {
         long scaled = (long) Math.rint(size * EIGHT_DIGITS);
         // Many coordinates have few decimals. With at most 15 digits, only one text reads back as the number.
         return scaled / (double) EIGHT_DIGITS == size
-                ? writeEight(digits(scaled - (int) size * EIGHT_DIGITS), to, at)
+                ? writeEight(digits(scaled - ((int) size) * EIGHT_DIGITS), to, at)
                 : writeDecimals(size, to, at);
     }
 
