@@ -92,8 +92,8 @@ final class ArchiveCommand extends ClientCommand {
             folder.cutShort()
                     .forEach(series -> calls.note("The last file of " + series
                             + " is missing or cut short. Times that need it are lost, and a new base begins."));
-            new Archiver(calls, client.async(), folder, schedule)
-                    .start(newBase || !folder.cutShort().isEmpty());
+            Archiver archiver = new Archiver(calls, client.async(), folder, schedule);
+            folder.definitions().keep(calls, client.async(), folder.catalog(), () -> archiver.start(newBase || !folder.cutShort().isEmpty()));
             calls.ended().join();
         }
     }

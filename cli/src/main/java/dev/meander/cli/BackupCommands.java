@@ -1,5 +1,7 @@
 package dev.meander.cli;
 
+import java.util.List;
+import dev.meander.transfer.Definitions;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.archive.Archive;
@@ -158,6 +160,11 @@ final class BackupCommands {
         private boolean onlyMissing;
 
         @Option(
+                names = "--grants",
+                description = "In place of items, add the grants that the cluster lacks, also any that have been revoked since. Needs admin credentials.")
+        private boolean grants;
+
+        @Option(
                 names = "--scratch",
                 paramLabel = "DIR",
                 description = "Where the records of an archive are sorted. Default: Java's temporary folder.")
@@ -172,6 +179,9 @@ final class BackupCommands {
             if ((into != null || onlyMissing) && layer == null) {
                 throw new IllegalArgumentException((onlyMissing ? "--only-missing" : "--into")
                         + " needs --layer, the layer to take the items from");
+            }
+            if (grants && (layer != null || asOf != null || dryRun)) {
+                throw new IllegalArgumentException("--grants goes with none of --layer, --as-of and --dry-run");
             }
             if (!dryRun) {
                 // Checking may take minutes, so a cluster that is misnamed or down fails first.
@@ -238,6 +248,11 @@ final class BackupCommands {
         }
 
         private void use(Source all, Share own) throws IOException {
+            if (grants) {
+                List<String> added = new Restore(all, own, this::connect, tally, terminal()::say).addGrants();
+                report(added.isEmpty() ? "The cluster lacks no grant." : "Added the grants " + String.join(", ", added) + ".", Map.of("grants", added));
+                return;
+            }
             Source source = layer == null ? all : new OneLayer(all, layer, into == null ? layer : into);
             Map<String, Object> figures = new HashMap<>();
             source.time().ifPresent(time -> figures.put("as_of", time.toString()));
@@ -274,6 +289,10 @@ final class BackupCommands {
             int left;
             try (progress) {
                 left = new Restore(source, own, this::connect, tally, terminal()::say).run(threads);
+            }
+            Definitions definitions = source.definitions();
+            if (left == 0 && definitions.grants() != null && definitions.grantTable().getGrantsCount() > 0) {
+                terminal().say("Its grants have not been restored. For those, run this again with --grants.");
             }
             if (source instanceof Contents backup) {
                 figures.put("items", backup.items());

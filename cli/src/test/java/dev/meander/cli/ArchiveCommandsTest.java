@@ -63,6 +63,8 @@ class ArchiveCommandsTest {
         to = target.connect();
         put("bikes", BIKES, 1);
         put("shops", 100, 1);
+        from.createIndex("shops", "owner");
+        from.setProtected("vault", true);
         startArchivers();
         ARCHIVERS.forEach(process -> process.destroyForcibly().onExit().join());
 
@@ -87,6 +89,8 @@ class ArchiveCommandsTest {
     @AfterEach
     void emptyTheTarget() {
         to.dropLayer(LayerNames.RESTORE);
+        to.setProtected("vault", false);
+        to.indexes().forEach(index -> to.dropIndex(index.layer(), index.field()));
         to.layers().keySet().forEach(to::dropLayer);
     }
 
@@ -104,6 +108,8 @@ class ArchiveCommandsTest {
         on(target.dir(), "restore", archive, "--as-of", beforeDrop).ok();
 
         assertThat(items(to)).isEqualTo(itemsBeforeDrop);
+        assertThat(to.indexes()).hasSize(1).isEqualTo(from.indexes());
+        assertThat(to.isProtected("vault")).isTrue();
         assertThat(on(target.dir(), "containing", 1.2, 2.9).ok().out()).contains("mall");
         assertThat(to.get("bikes", "brief").orElseThrow().timeLeft())
                 .isBetween(Duration.ofMinutes(55), Duration.ofMinutes(61));
@@ -208,6 +214,7 @@ class ArchiveCommandsTest {
         Path copy = Files.createDirectories(dir.resolve("copy/1-of-2"));
         Files.copy(archive.resolve("1-of-2/archive.json"), copy.resolve("archive.json"));
         on(target.dir(), "archive", dir.resolve("copy"), "--share=1/2").exits(Exit.INVALID, "another cluster");
+        assertThat(copy.resolve("archive.definitions.json")).doesNotExist();
     }
 
     private static Run restoreBikesInto(String layer, String... more) {

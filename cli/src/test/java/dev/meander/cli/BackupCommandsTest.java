@@ -105,6 +105,7 @@ class BackupCommandsTest {
         writes.add(Write.put("odd", "shape", Geometries.polygon(List.of(ring)), large));
         writes.add(Write.put("odd", "expires", 1, 2, new byte[0]).ttl(Duration.ofHours(1)));
         assertThat(from.batch(writes)).allMatch(Outcome::saved);
+        from.setProtected("vault", true);
         good = clusters.resolve("good");
         on(source.dir(), "backup", good).ok();
     }
@@ -113,6 +114,7 @@ class BackupCommandsTest {
     void emptyTheTarget() {
         started.forEach(Process::destroyForcibly);
         to.dropLayer(LEDGER);
+        to.setProtected("vault", false);
         to.layers().keySet().forEach(to::dropLayer);
     }
 
@@ -134,6 +136,7 @@ class BackupCommandsTest {
         assertThat(to.get("odd", "expires").orElseThrow().timeLeft())
                 .isBetween(Duration.ofMinutes(45), Duration.ofHours(1));
         assertThat(to.get("odd", "fields").orElseThrow().timeLeft()).isNull();
+        assertThat(to.isProtected("vault")).isTrue();
         assertThat(to.containingWithGeometry(Search.point(53, 1)).items())
                 .containsExactly(to.get("odd", "shape").orElseThrow());
         assertThat(on(target.dir(), "near", 0, 0, "30000km", "--count").ok().out())

@@ -440,15 +440,16 @@ public final class AsyncClient implements AutoCloseable {
         return call((scope, done) -> new LayerDrop(scope, loops, layer, number, done::accept).start());
     }
 
-    /** For Meander's own modules. It needs cluster version 5. */
+    /** For Meander's own modules. Below cluster version 5 it has no clock. */
     public CompletableFuture<HomeSurvey> survey() {
-        LocateRequest question =
-                LocateRequest.newBuilder().setCountItems(true).setSurvey(true).build();
-        return call((scope, done) -> {
+        return call((scope, done) -> AwaitMap.forVersion(scope, () -> {
+            LocateRequest question = LocateRequest.newBuilder()
+                    .setCountItems(true)
+                    .setSurvey(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)
+                    .build();
             List<LocateReply> homes = new ArrayList<>();
-            new HomeTour(scope, question, (start, reply) -> homes.add(reply), () -> done.accept(HomeSurvey.of(homes)))
-                    .start();
-        });
+            new HomeTour(scope, question, (start, reply) -> homes.add(reply), () -> done.accept(HomeSurvey.of(homes))).start();
+        }));
     }
 
     private CompletableFuture<Long> fence(BeginRestore step) {

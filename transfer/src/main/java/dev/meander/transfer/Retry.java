@@ -1,5 +1,7 @@
 package dev.meander.transfer;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.client.MeanderException;
 import java.io.IOException;
@@ -19,6 +21,15 @@ public final class Retry {
     /** @param servers in the cluster */
     public Retry(int servers) {
         this.patience = Loader.patienceFor(servers);
+    }
+
+    /** For a step that is made of asynchronous calls: fails as a blocking call would. */
+    public static <T> T await(CompletableFuture<T> result) {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof MeanderException error ? error : e;
+        }
     }
 
     public void run(Runnable step) throws IOException {

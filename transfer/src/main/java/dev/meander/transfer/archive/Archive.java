@@ -158,7 +158,7 @@ public final class Archive {
      * @param scratch gets a file with about as many bytes as are restored
      * @throws IllegalArgumentException if it does not have that time
      */
-    public Moment at(Instant time, @Nullable String layer, Path scratch) {
+    public Moment at(Instant time, @Nullable String layer, Path scratch) throws IOException {
         Instant millis = time.truncatedTo(ChronoUnit.MILLIS);
         List<Period> periods = periods();
         if (periods.stream().allMatch(period -> millis.isBefore(period.from) || millis.isAfter(period.until))) {
@@ -170,7 +170,7 @@ public final class Archive {
         List<Replay> replays = shares.stream()
                 .map(share -> new Replay(share, millis.toEpochMilli()))
                 .toList();
-        return new Moment(catalogs().map(Catalog::id).toList(), replays, millis, layer, scratch);
+        return new Moment(catalogs().map(Catalog::id).toList(), replays, shares.getFirst().definitions().read(), millis, layer, scratch);
     }
 
     private Stream<Catalog> catalogs() {

@@ -76,9 +76,7 @@ public final class Archiver implements StreamReader.Sink {
     @Override
     public void take(Batch batch, Runnable saved) {
         RecordPage page = batch.page();
-        if (catalog.cluster() != 0 && catalog.cluster() != page.cluster()) {
-            throw new IllegalArgumentException("the archive is of another cluster. Name a new or empty folder");
-        }
+        catalog.checkIsOf(page.cluster());
         if (catalog.unfinished() != null && page.time() - catalog.head().time() > LEAP_NANOS) {
             giveUpBase("all servers have been restarted");
         }

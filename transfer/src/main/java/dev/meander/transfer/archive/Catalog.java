@@ -58,6 +58,12 @@ public record Catalog(
         return "archive-" + id.substring(0, 8) + (share.of() == 1 ? "" : "-" + share.number() + "-of-" + share.of());
     }
 
+    void checkIsOf(long other) {
+        if (cluster != 0 && cluster != other) {
+            throw new IllegalArgumentException("the archive is of another cluster. Name a new or empty folder");
+        }
+    }
+
     /** The wall times that can be restored, in milliseconds. */
     public RangeSet<Long> times() {
         RangeSet<Long> times = TreeRangeSet.create();

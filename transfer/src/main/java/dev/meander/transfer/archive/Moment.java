@@ -1,5 +1,6 @@
 package dev.meander.transfer.archive;
 
+import dev.meander.transfer.Definitions;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -40,6 +41,7 @@ public final class Moment implements Source, Closeable {
 
     private final List<String> ids;
     private final List<Replay> replays;
+    private final Definitions definitions;
     private final Instant time;
     private final @Nullable String layer;
     private final Path scratch;
@@ -54,9 +56,10 @@ public final class Moment implements Source, Closeable {
     private @Nullable Buckets buckets;
     private long clusterMillis = Long.MAX_VALUE;
 
-    Moment(List<String> ids, List<Replay> replays, Instant time, @Nullable String layer, Path scratch) {
+    Moment(List<String> ids, List<Replay> replays, Definitions definitions, Instant time, @Nullable String layer, Path scratch) {
         this.ids = ids;
         this.replays = replays;
+        this.definitions = definitions;
         this.time = time;
         this.layer = layer;
         this.scratch = scratch;
@@ -77,6 +80,11 @@ public final class Moment implements Source, Closeable {
     @Override
     public Optional<Instant> time() {
         return Optional.of(time);
+    }
+
+    @Override
+    public Definitions definitions() {
+        return definitions;
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class ShareFolder implements Shelf, Closeable {
     static final String CATALOG = "archive.json";
 
     private static final String LOCK = "archive.lock";
-    private static final Pattern OURS = Pattern.compile("archive\\.(json|json\\.tmp|lock)|changes|base-[0-9]+");
+    private static final Pattern OURS = Pattern.compile("archive\\.(lock|(definitions\\.)?json(\\.tmp)?)|changes|base-[0-9]+");
     private static final SealedJson JSON = new SealedJson("archive", "the catalog of an archive", Catalog.FORMAT);
 
     private final Path dir;
@@ -109,6 +109,10 @@ public final class ShareFolder implements Shelf, Closeable {
         return cutShort;
     }
 
+    public DefinitionFile definitions() {
+        return new DefinitionFile(dir);
+    }
+
     @Override
     public Catalog catalog() {
         return catalog;
@@ -169,6 +173,11 @@ public final class ShareFolder implements Shelf, Closeable {
     /** Reads every byte that a restore could need, and names the files that are not whole. */
     List<String> check() throws IOException {
         List<String> faults = new ArrayList<>();
+        try {
+            var _ = definitions().read();
+        } catch (IllegalArgumentException e) {
+            faults.add(String.valueOf(e.getMessage()));
+        }
         for (Base base : catalog.bases()) {
             faults.addAll(series(base.series()).check(0, base.bytes()));
         }

@@ -1,5 +1,6 @@
 package dev.meander.transfer.backup;
 
+import dev.meander.transfer.Definitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -114,10 +115,11 @@ public final class Backup {
                     notes.accept("Without a --name, all shares must be written into this one folder.");
                 }
                 List<Part.Summary> parts = complete(plan, threads, items / share.of(), retry);
-                List<Source.Index> indexes = retry.call(client::indexes).stream()
-                        .map(index -> new Source.Index(index.layer(), index.field()))
-                        .toList();
-                plan.finish(parts, Contents.manifests(dir, Contents.files(dir)), indexes)
+                Definitions definitions = retry.call(() -> Retry.await(Definitions.readAllowed(client.async())));
+                if (definitions.grants() == null) {
+                    notes.accept(Definitions.GRANTS_LEFT_OUT);
+                }
+                plan.finish(parts, Contents.manifests(dir, Contents.files(dir)), definitions)
                         .write(dir);
                 Files.delete(lockFile);
                 return new Result(

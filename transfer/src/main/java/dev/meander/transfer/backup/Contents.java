@@ -1,5 +1,8 @@
 package dev.meander.transfer.backup;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
+import dev.meander.transfer.Definitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -132,13 +135,11 @@ public final class Contents implements Source {
         return parts.size();
     }
 
+    /** Those of the share that finished last. */
     @Override
-    public List<Index> indexes() {
-        return manifests.stream()
-                .flatMap(manifest -> Stream.ofNullable(manifest.indexes()))
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
+    public Definitions definitions() {
+        Manifest last = Collections.max(manifests, Comparator.comparing(manifest -> requireNonNull(manifest.finished())));
+        return requireNonNullElse(last.definitions(), Definitions.NONE);
     }
 
     public Instant started() {

@@ -1,5 +1,6 @@
 package dev.meander.transfer.backup;
 
+import dev.meander.transfer.Definitions;
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.SealedJson;
 import dev.meander.transfer.WholeFile;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param servers the ids of the cluster's servers. Clients are not told a cluster's id, but no two clusters share a server.
  * @param slices how many parts it will have
  * @param finished null, and no parts are listed, until it is whole
- * @param indexes those that the cluster had when it finished; null before format 3
+ * @param definitions those that the cluster had when it finished; null before format 3
  */
 record Manifest(
         int format,
@@ -36,8 +37,8 @@ record Manifest(
         @Nullable Instant finished,
         int slices,
         List<Part.Summary> parts,
-        @Nullable List<Source.Index> indexes) {
-    /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. Format 3 adds shapes and indexes. */
+        @Nullable Definitions definitions) {
+    /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. Format 3 adds shapes and definitions. */
     private static final int FORMAT = 3;
 
     private static final SealedJson JSON = new SealedJson("backup", "the manifest of a backup", FORMAT);
@@ -62,11 +63,11 @@ record Manifest(
         return manifest;
     }
 
-    Manifest finish(List<Part.Summary> written, List<Manifest> inFolder, List<Source.Index> itsIndexes) {
+    Manifest finish(List<Part.Summary> written, List<Manifest> inFolder, Definitions defined) {
         Map<Integer, String> others = new TreeMap<>();
         inFolder.forEach(other -> others.put(other.share.number(), other.id));
         others.remove(share.number());
-        return new Manifest(format, id, share, name, others, servers, started, now(), slices, written, itsIndexes);
+        return new Manifest(format, id, share, name, others, servers, started, now(), slices, written, defined);
     }
 
     boolean saw(Manifest other) {

@@ -1,5 +1,6 @@
 package dev.meander.transfer.backup;
 
+import dev.meander.transfer.Definitions;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -44,12 +45,14 @@ public record OneLayer(Source whole, String layer, String into) implements Sourc
         return whole.parts();
     }
 
+    /** A live cluster keeps its own policies and grants. */
     @Override
-    public List<Index> indexes() {
-        return whole.indexes().stream()
+    public Definitions definitions() {
+        List<Definitions.Index> indexes = whole.definitions().indexes().stream()
                 .filter(index -> index.layer().equals(layer))
-                .map(index -> new Index(into, index.field()))
+                .map(index -> new Definitions.Index(into, index.field()))
                 .toList();
+        return new Definitions(indexes, List.of(), null);
     }
 
     /** A misspelt layer, or a time after its drop, must not pass for a restore that has succeeded. */

@@ -1,5 +1,13 @@
 package dev.meander.transfer.backup;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.meander.wire.AccessTable;
+import dev.meander.wire.AccessGrant;
+import dev.meander.protocol.AccessGrants;
+import static com.google.common.base.Preconditions.checkArgument;
+import dev.meander.transfer.Definitions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
@@ -102,9 +110,12 @@ public final class Restore {
             if (left.get() == 0) {
                 retry.run(() -> ledger.check(progress, backup.lasting()));
                 Layout.finish(client);
-                for (Source.Index index : backup.indexes()) {
+                for (Definitions.Index index : backup.definitions().indexes()) {
                     notes.accept("Building the index of " + index.layer() + " by " + index.field() + ".");
                     retry.run(() -> client.createIndex(index.layer(), index.field()));
+                }
+                for (String layer : backup.definitions().protectedLayers()) {
+                    retry.run(() -> client.setProtected(layer, true));
                 }
                 retry.run(() -> ledger.close(number));
             }
@@ -146,6 +157,35 @@ public final class Restore {
             present.add(found.sum());
         });
         return present.sum();
+    }
+
+    /**
+     * In place of {@link #run}: adds the grants whose names the cluster lacks, and gives those names. It is a step of its own, since it brings back
+     * any that have been revoked since.
+     */
+    public List<String> addGrants() throws IOException {
+        checkArgument(backup.definitions().grants() != null, "it holds no grants: it was made without admin credentials, or by an earlier release");
+        AccessTable saved = backup.definitions().grantTable();
+        try (MeanderClient client = connect.get()) {
+            Retry retry = new Retry(client.readMap(ClusterMap::serverCount));
+            AccessTable table = retry.call(() -> Retry.await(Definitions.readGrants(client.async())));
+            List<String> added = lacking(AccessGrants.all(saved), table).stream().map(AccessGrant::getName).toList();
+            while (!lacking(AccessGrants.all(saved), table).isEmpty()) {
+                AccessTable old = table;
+                AccessTable next = old.toBuilder()
+                        .addAllGrants(lacking(saved.getGrantsList(), old))
+                        .addAllEnded(lacking(saved.getEndedList(), old))
+                        .build();
+                long random = ThreadLocalRandom.current().nextLong();
+                table = retry.call(() -> Retry.await(Definitions.replaceGrants(client.async(), old, next, random)));
+            }
+            return added;
+        }
+    }
+
+    private static List<AccessGrant> lacking(List<AccessGrant> grants, AccessTable table) {
+        Set<String> names = AccessGrants.all(table).stream().map(AccessGrant::getName).collect(Collectors.toSet());
+        return grants.stream().filter(grant -> !names.contains(grant.getName())).toList();
     }
 
     private boolean isOwn(int part) {

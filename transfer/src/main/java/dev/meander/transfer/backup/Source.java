@@ -1,5 +1,6 @@
 package dev.meander.transfer.backup;
 
+import dev.meander.transfer.Definitions;
 import com.google.common.collect.Comparators;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
@@ -17,8 +18,6 @@ import java.util.function.IntPredicate;
 
 /** What a restore loads: items in parts, each of which has the names that hash into one slice. */
 public interface Source {
-    record Index(String layer, String field) {}
-
     /** The same wherever and whenever it has the same items in the same parts, and for no other. */
     String id();
 
@@ -29,9 +28,9 @@ public interface Source {
 
     int parts();
 
-    /** The indexes by field that a restore builds. */
-    default List<Index> indexes() {
-        return List.of();
+    /** A restore builds these indexes, and protects these layers. */
+    default Definitions definitions() {
+        return Definitions.NONE;
     }
 
     /** How many of its items never expire, if it knows that without reading them. Otherwise 0. */

@@ -21,7 +21,7 @@ final class Copier implements StreamReader.Sink {
     private final AsyncClient source;
     private final Standby standby;
     private final PageApplier applier;
-    private final Definitions definitions;
+    private final DefinitionCopier definitions;
     private final Runnable again;
 
     /** As last saved. */
@@ -38,7 +38,7 @@ final class Copier implements StreamReader.Sink {
         this.state = state;
         this.again = again;
         this.applier = new PageApplier(calls, standby.client(), state.getNumber());
-        this.definitions = new Definitions(calls, source, standby, state.getNumber());
+        this.definitions = new DefinitionCopier(calls, source, standby, state.getNumber());
     }
 
     void start(String reader, boolean hasItems) {

@@ -21,6 +21,6 @@
  * </ol>
  *
  * <p>The standby's version clock runs a day ahead of the source's ({@code MirrorKeeper}). Request keys are not in the stream, so every home doubts
- * all keys when the mirror ends. Grants, policies and indexes are not in it either, and are compared ({@code Definitions}).
+ * all keys when the mirror ends. Grants, policies and indexes are not in it either, and are compared ({@code DefinitionCopier}).
  */
 package dev.meander.transfer.mirror;
