@@ -156,6 +156,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Import speed](import-speed.md) | New items bypass the index: nine servers went from 247,000 items a second to 488,000. A million a second into three was missed by a factor of four. |
 | [Backup](backup.md) | Parts are slices of the homes' keys. Two threads are the default, as eight took query p99 from 2.7 ms to 17.2. [Export](export.md) supersedes its reading and its speeds. |
 | [The archive](archive.md) | Servers hold the feed's history for named readers, and each record has its leader's wall time. One process reads 450,000 changes a second. Restores give new versions. |
+| [A standby cluster](standby.md) | Rows get versions of their own, and keep the source's as an attribute, so no rule of the homes changed. After a gap it copies over the old items. The mirror belongs beside the standby. |
 | [Export](export.md) | Read the ground in order up to a version, then ask the homes for the rest: 1.5 to 1.7 million items a second in a backup, up from 1.0. The aim of 2 million is missed. |
 | [Extracts](extracts.md) | A part of the items is an export that walks less ground, not a search. Columns are found in a temporary file, and Parquet is read through the JSON importer. |
 | [What an import refuses](import-refusals.md) | It lists what is harmless in place of what is bad, and each refusal names its option. The importer grew. |

@@ -59,7 +59,7 @@ Running the runbook showed that the usual case is another: bikes go on reporting
 
 ## Versions are new
 
-A restore should keep versions, and a standby must. I did not build it, since a home rests on giving out each version once, and in rising order:
+A standby [keeps versions as an attribute](standby.md#kept-versions). A restore does not. It cannot store them as the rows' own, since a home rests on giving out each version once, and in rising order:
 
 - Pending changes are an array sorted by version, and a version names a change. Two homes of the source may have given the same version, as they do in every import.
 - A row counts as on the disk if its version is below the last checkpoint's, so an old one could be shed from memory before it is saved.
