@@ -1,9 +1,8 @@
 package dev.meander.cli;
 
-import java.util.List;
-import dev.meander.transfer.Definitions;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.archive.Archive;
 import dev.meander.transfer.archive.Moment;
 import dev.meander.transfer.backup.Backup;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -161,7 +161,8 @@ final class BackupCommands {
 
         @Option(
                 names = "--grants",
-                description = "In place of items, add the grants that the cluster lacks, also any that have been revoked since. Needs admin credentials.")
+                description =
+                        "In place of items, add the grants that the cluster lacks, also any that have been revoked since. Needs admin credentials.")
         private boolean grants;
 
         @Option(
@@ -250,7 +251,11 @@ final class BackupCommands {
         private void use(Source all, Share own) throws IOException {
             if (grants) {
                 List<String> added = new Restore(all, own, this::connect, tally, terminal()::say).addGrants();
-                report(added.isEmpty() ? "The cluster lacks no grant." : "Added the grants " + String.join(", ", added) + ".", Map.of("grants", added));
+                report(
+                        added.isEmpty()
+                                ? "The cluster lacks no grant."
+                                : "Added the grants " + String.join(", ", added) + ".",
+                        Map.of("grants", added));
                 return;
             }
             Source source = layer == null ? all : new OneLayer(all, layer, into == null ? layer : into);
@@ -291,7 +296,9 @@ final class BackupCommands {
                 left = new Restore(source, own, this::connect, tally, terminal()::say).run(threads);
             }
             Definitions definitions = source.definitions();
-            if (left == 0 && definitions.grants() != null && definitions.grantTable().getGrantsCount() > 0) {
+            if (left == 0
+                    && definitions.grants() != null
+                    && definitions.grantTable().getGrantsCount() > 0) {
                 terminal().say("Its grants have not been restored. For those, run this again with --grants.");
             }
             if (source instanceof Contents backup) {

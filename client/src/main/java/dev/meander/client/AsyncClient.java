@@ -448,7 +448,8 @@ public final class AsyncClient implements AutoCloseable {
                     .setSurvey(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)
                     .build();
             List<LocateReply> homes = new ArrayList<>();
-            new HomeTour(scope, question, (start, reply) -> homes.add(reply), () -> done.accept(HomeSurvey.of(homes))).start();
+            new HomeTour(scope, question, (start, reply) -> homes.add(reply), () -> done.accept(HomeSurvey.of(homes)))
+                    .start();
         }));
     }
 

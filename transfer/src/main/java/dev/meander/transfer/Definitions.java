@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grants an {@link AccessTable} in base 64, which has only digests of tokens; null if they were not read
  */
-public record Definitions(List<Index> indexes, List<String> protectedLayers, @Nullable String grants) {
+public record Definitions(
+        List<Index> indexes,
+        List<String> protectedLayers,
+        @Nullable String grants) {
     public static final Definitions NONE = new Definitions(List.of(), List.of(), null);
 
     /** For an operator whose credentials do not allow reading them. */
@@ -34,22 +37,27 @@ public record Definitions(List<Index> indexes, List<String> protectedLayers, @Nu
     public static CompletableFuture<Definitions> readAllowed(AsyncClient cluster) {
         CompletableFuture<HomeSurvey> homes = cluster.survey();
         return read(cluster, homes, true)
-                .exceptionallyCompose(failure ->
-                        Throwables.getRootCause(failure) instanceof MeanderException error && error.code() == ErrorCode.UNAUTHORIZED
-                                ? read(cluster, homes, false)
-                                : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof MeanderException error
+                                && error.code() == ErrorCode.UNAUTHORIZED
+                        ? read(cluster, homes, false)
+                        : CompletableFuture.failedFuture(failure));
     }
 
-    public static CompletableFuture<Definitions> read(AsyncClient cluster, CompletableFuture<HomeSurvey> homes, boolean withGrants) {
+    public static CompletableFuture<Definitions> read(
+            AsyncClient cluster, CompletableFuture<HomeSurvey> homes, boolean withGrants) {
         CompletableFuture<List<FieldIndex>> indexes = cluster.indexes();
-        CompletableFuture<AccessTable> table = withGrants
-                ? readGrants(cluster)
-                : CompletableFuture.completedFuture(AccessTable.getDefaultInstance());
+        CompletableFuture<AccessTable> table =
+                withGrants ? readGrants(cluster) : CompletableFuture.completedFuture(AccessTable.getDefaultInstance());
         return CompletableFuture.allOf(homes, indexes, table)
                 .thenApply(_ -> new Definitions(
-                        indexes.join().stream().map(index -> new Index(index.layer(), index.field())).toList(),
+                        indexes.join().stream()
+                                .map(index -> new Index(index.layer(), index.field()))
+                                .toList(),
                         List.copyOf(homes.join().protectedLayers()),
-                        withGrants ? Base64.getEncoder().encodeToString(table.join().toByteArray()) : null));
+                        withGrants
+                                ? Base64.getEncoder()
+                                        .encodeToString(table.join().toByteArray())
+                                : null));
     }
 
     public static CompletableFuture<AccessTable> readGrants(AsyncClient cluster) {
@@ -57,8 +65,12 @@ public record Definitions(List<Index> indexes, List<String> protectedLayers, @Nu
     }
 
     /** Gives the cluster's table from then on. That is the new one only if it still had the old. */
-    public static CompletableFuture<AccessTable> replaceGrants(AsyncClient cluster, AccessTable old, AccessTable next, long random) {
-        return ask(cluster, AccessRequest.newBuilder().setReplacement(next.toBuilder().setId(random | 1).setReplaces(old.getId())));
+    public static CompletableFuture<AccessTable> replaceGrants(
+            AsyncClient cluster, AccessTable old, AccessTable next, long random) {
+        return ask(
+                cluster,
+                AccessRequest.newBuilder()
+                        .setReplacement(next.toBuilder().setId(random | 1).setReplaces(old.getId())));
     }
 
     /** For definitions that have them. */

@@ -1,11 +1,11 @@
 package dev.meander.transfer;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.client.MeanderException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Repeats a step while the cluster is unavailable or overloaded, with the patience of a {@link Loader}. */
 public final class Retry {

@@ -170,7 +170,13 @@ public final class Archive {
         List<Replay> replays = shares.stream()
                 .map(share -> new Replay(share, millis.toEpochMilli()))
                 .toList();
-        return new Moment(catalogs().map(Catalog::id).toList(), replays, shares.getFirst().definitions().read(), millis, layer, scratch);
+        return new Moment(
+                catalogs().map(Catalog::id).toList(),
+                replays,
+                shares.getFirst().definitions().read(),
+                millis,
+                layer,
+                scratch);
     }
 
     private Stream<Catalog> catalogs() {

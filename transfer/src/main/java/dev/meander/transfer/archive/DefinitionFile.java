@@ -1,7 +1,7 @@
 package dev.meander.transfer.archive;
 
-import dev.meander.files.Durable;
 import dev.meander.client.AsyncClient;
+import dev.meander.files.Durable;
 import dev.meander.transfer.Definitions;
 import dev.meander.transfer.SealedJson;
 import dev.meander.transfer.stream.PatientCalls;
@@ -56,6 +56,8 @@ public final class DefinitionFile {
         }
         calls.after(
                 PAUSE_NANOS,
-                () -> calls.call(() -> Definitions.read(client, client.survey(), now.grants() != null), next -> follow(calls, client, next)));
+                () -> calls.call(
+                        () -> Definitions.read(client, client.survey(), now.grants() != null),
+                        next -> follow(calls, client, next)));
     }
 }

@@ -1,6 +1,5 @@
 package dev.meander.transfer.archive;
 
-import dev.meander.transfer.Definitions;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +11,7 @@ import dev.meander.client.RecordPage;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.NameSlices;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.backup.Restore;
 import dev.meander.transfer.backup.Source;
@@ -56,7 +56,13 @@ public final class Moment implements Source, Closeable {
     private @Nullable Buckets buckets;
     private long clusterMillis = Long.MAX_VALUE;
 
-    Moment(List<String> ids, List<Replay> replays, Definitions definitions, Instant time, @Nullable String layer, Path scratch) {
+    Moment(
+            List<String> ids,
+            List<Replay> replays,
+            Definitions definitions,
+            Instant time,
+            @Nullable String layer,
+            Path scratch) {
         this.ids = ids;
         this.replays = replays;
         this.definitions = definitions;

@@ -30,7 +30,8 @@ public final class ShareFolder implements Shelf, Closeable {
     static final String CATALOG = "archive.json";
 
     private static final String LOCK = "archive.lock";
-    private static final Pattern OURS = Pattern.compile("archive\\.(lock|(definitions\\.)?json(\\.tmp)?)|changes|base-[0-9]+");
+    private static final Pattern OURS =
+            Pattern.compile("archive\\.(lock|(definitions\\.)?json(\\.tmp)?)|changes|base-[0-9]+");
     private static final SealedJson JSON = new SealedJson("archive", "the catalog of an archive", Catalog.FORMAT);
 
     private final Path dir;

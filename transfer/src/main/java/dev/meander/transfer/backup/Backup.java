@@ -1,6 +1,5 @@
 package dev.meander.transfer.backup;
 
-import dev.meander.transfer.Definitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,6 +13,7 @@ import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Retry;
 import dev.meander.wire.ClusterStatus;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.meander.transfer.backup;
 
-import static java.util.Objects.requireNonNullElse;
-import static java.util.Objects.requireNonNull;
-import dev.meander.transfer.Definitions;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.Sample;
 import java.io.IOException;
@@ -138,7 +138,8 @@ public final class Contents implements Source {
     /** Those of the share that finished last. */
     @Override
     public Definitions definitions() {
-        Manifest last = Collections.max(manifests, Comparator.comparing(manifest -> requireNonNull(manifest.finished())));
+        Manifest last =
+                Collections.max(manifests, Comparator.comparing(manifest -> requireNonNull(manifest.finished())));
         return requireNonNullElse(last.definitions(), Definitions.NONE);
     }
 

@@ -1,7 +1,7 @@
 package dev.meander.transfer.backup;
 
-import dev.meander.transfer.Definitions;
 import dev.meander.client.MeanderClient;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.SealedJson;
 import dev.meander.transfer.WholeFile;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.meander.transfer.backup;
 
-import dev.meander.transfer.Definitions;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import dev.meander.protocol.ItemName;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Row;
 import java.io.IOException;
 import java.time.Instant;

@@ -1,33 +1,34 @@
 package dev.meander.transfer.backup;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.meander.wire.AccessTable;
-import dev.meander.wire.AccessGrant;
-import dev.meander.protocol.AccessGrants;
 import static com.google.common.base.Preconditions.checkArgument;
-import dev.meander.transfer.Definitions;
+
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
 import dev.meander.transfer.Retry;
 import dev.meander.transfer.Sample;
+import dev.meander.wire.AccessGrant;
+import dev.meander.wire.AccessTable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,12 +165,16 @@ public final class Restore {
      * any that have been revoked since.
      */
     public List<String> addGrants() throws IOException {
-        checkArgument(backup.definitions().grants() != null, "it holds no grants: it was made without admin credentials, or by an earlier release");
+        checkArgument(
+                backup.definitions().grants() != null,
+                "it holds no grants: it was made without admin credentials, or by an earlier release");
         AccessTable saved = backup.definitions().grantTable();
         try (MeanderClient client = connect.get()) {
             Retry retry = new Retry(client.readMap(ClusterMap::serverCount));
             AccessTable table = retry.call(() -> Retry.await(Definitions.readGrants(client.async())));
-            List<String> added = lacking(AccessGrants.all(saved), table).stream().map(AccessGrant::getName).toList();
+            List<String> added = lacking(AccessGrants.all(saved), table).stream()
+                    .map(AccessGrant::getName)
+                    .toList();
             while (!lacking(AccessGrants.all(saved), table).isEmpty()) {
                 AccessTable old = table;
                 AccessTable next = old.toBuilder()
@@ -184,7 +189,8 @@ public final class Restore {
     }
 
     private static List<AccessGrant> lacking(List<AccessGrant> grants, AccessTable table) {
-        Set<String> names = AccessGrants.all(table).stream().map(AccessGrant::getName).collect(Collectors.toSet());
+        Set<String> names =
+                AccessGrants.all(table).stream().map(AccessGrant::getName).collect(Collectors.toSet());
         return grants.stream().filter(grant -> !names.contains(grant.getName())).toList();
     }
 

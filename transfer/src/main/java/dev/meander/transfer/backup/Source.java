@@ -1,10 +1,10 @@
 package dev.meander.transfer.backup;
 
-import dev.meander.transfer.Definitions;
 import com.google.common.collect.Comparators;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
 import dev.meander.protocol.RequestLimits;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.Sample;
 import java.io.IOException;

@@ -1,18 +1,13 @@
 package dev.meander.transfer.mirror;
 
-import dev.meander.transfer.Definitions;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.meander.client.AsyncClient;
-import dev.meander.client.FieldIndex;
 import dev.meander.client.HomeSurvey;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Definitions.Index;
 import dev.meander.transfer.stream.PatientCalls;
-import dev.meander.wire.AccessGrant;
-import dev.meander.wire.AccessRequest;
-import dev.meander.wire.AccessTable;
-import dev.meander.wire.ControlRequest;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -71,18 +66,21 @@ final class DefinitionCopier {
         return Definitions.read(source, homes, true)
                 .thenCombine(
                         Definitions.read(client, client.survey(), true),
-                        (wanted, had) -> new Comparison(changes(wanted, had, random), homes.join().clock()));
+                        (wanted, had) -> new Comparison(
+                                changes(wanted, had, random), homes.join().clock()));
     }
 
     private List<Supplier<CompletableFuture<?>>> changes(Definitions wanted, Definitions had, long random) {
         AsyncClient client = standby.client();
         List<Supplier<CompletableFuture<?>>> changes = new ArrayList<>();
         // Whether a grant has ended is for each cluster's own clock to say.
-        if (!difference(AccessGrants.all(wanted.grantTable()), AccessGrants.all(had.grantTable())).isEmpty()) {
+        if (!difference(AccessGrants.all(wanted.grantTable()), AccessGrants.all(had.grantTable()))
+                .isEmpty()) {
             changes.add(() -> Definitions.replaceGrants(client, had.grantTable(), wanted.grantTable(), random));
         }
         for (String layer : difference(wanted.protectedLayers(), had.protectedLayers())) {
-            changes.add(() -> client.setProtected(layer, wanted.protectedLayers().contains(layer)));
+            changes.add(
+                    () -> client.setProtected(layer, wanted.protectedLayers().contains(layer)));
         }
         for (Index index : difference(had.indexes(), wanted.indexes())) {
             changes.add(() -> {
