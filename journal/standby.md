@@ -22,7 +22,9 @@ That costs 10 bytes a row, or 8 beside a deadline, until the item's next write. 
 
 **What it leaves.** Such a client, and a search without fields, see the row's own version. So a condition accepts both, and the two must never be equal by chance. That is one reason for the standby's clock to run ahead from the start, and not only from the promotion.
 
-**How far ahead.** I began with a year, since no bound is provable for a source whose clock may be set wrong. But a feed's snapshot estimates an item's time from its version, so I took a day, and have the standby follow every leap of the source's clock.
+**How far ahead.** The standby follows every leap of the source's clock that the mirror sees. For one that it does not see, no bound is provable. I first took a day, since a feed's snapshot estimates an item's time from its version.
+That was a wrong trade. In one seed, a server of the source restarted with its clock 28 hours ahead, and the promoted cluster gave lower versions than its source. The lead is now ten years, and a snapshot gives no time that far ahead.
+A larger lead would soon pass 2^53, beyond which JavaScript's numbers are not exact. This one allows about 20 failovers before that.
 
 **Restores still give new versions.** They could now keep them, but backups hold none, and for a restore to an earlier time new ones are safer: a cache in which the higher version wins takes the restored item.
 

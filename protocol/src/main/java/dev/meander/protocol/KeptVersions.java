@@ -19,8 +19,11 @@ public final class KeptVersions {
     /** The bits of the double 1. */
     public static final long LIMIT = Double.doubleToLongBits(1);
 
-    /** A standby's version clock runs a day ahead of its source's. So its own versions are above any that the source may have given unseen. */
-    public static final long LEAD_MICROS = 86_400_000_000L;
+    /**
+     * A standby's version clock runs ten years ahead of its source's. So its own versions are above any that the source may have given unseen,
+     * also if a server there has started with a wrong wall clock.
+     */
+    public static final long LEAD_MICROS = 3653 * 86_400_000_000L;
 
     /** The size of an entry without a deadline. */
     public static final int BYTES = 2 + Long.BYTES;

@@ -37,6 +37,8 @@ import dev.meander.wire.AccessRequest;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.MirrorStep;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -233,10 +235,10 @@ class MirrorScenarioTest {
     }
 
     @Test
-    void aPromotedClustersVersionsAreAboveItsSourcesThoughThatClockHasLeaptAYear() {
+    void aPromotedClustersVersionsAreAboveItsSourcesThoughThatClockHasLeaptByDecades() {
         Scene scene = Scene.of(1, Map.of());
         Machine server = scene.source.cluster.machines.getFirst();
-        server.host().versionClock().observe(server.host().versionClock().now() + 365 * KeptVersions.LEAD_MICROS);
+        server.host().versionClock().observe(server.host().versionClock().now() + 3 * KeptVersions.LEAD_MICROS);
         scene.world.runFor(SECONDS);
         scene.source.populate(BIKES);
         scene.standby.catchUp();
@@ -244,6 +246,27 @@ class MirrorScenarioTest {
         scene.world.runFor(30 * SECONDS);
 
         scene.standby.checkPromoted(scene.standby.promote());
+    }
+
+    @Test
+    void soTheyAreThoughAServerOfTheSourceHasStartedUnseenWithItsClockYearsAhead() {
+        Scene scene = Scene.of(1, Map.of());
+        scene.standby.killMirrors();
+        Machine server = scene.source.cluster.machines.getFirst();
+        server.stop(true);
+        server.computer.jumpWallClock(Duration.ofDays(5 * 365).toNanos());
+        server.start();
+        scene.world.runFor(10 * SECONDS);
+        scene.source.populate(BIKES);
+
+        scene.standby.checkPromoted(scene.standby.promote());
+        Instant soon = Instant.EPOCH
+                .plus(scene.standby.client.computer.wallMicros(), ChronoUnit.MICROS)
+                .plusSeconds(60);
+        assertThat(scene.ask(client -> client.changes(Feed.of("bikes").fromSnapshot()))
+                        .changes())
+                .hasSize(BIKES)
+                .allMatch(change -> change.time().isBefore(soon));
     }
 
     @Test

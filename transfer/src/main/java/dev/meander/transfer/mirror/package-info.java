@@ -20,7 +20,7 @@
  *   <li><b>A standby expires nothing itself.</b> It could delete an item whose time to live the source has renewed.
  * </ol>
  *
- * <p>The standby's version clock runs a day ahead of the source's ({@code MirrorKeeper}). Request keys are not in the stream, so every home doubts
+ * <p>The standby's version clock runs ten years ahead of the source's ({@code MirrorKeeper}). Request keys are not in the stream, so every home doubts
  * all keys when the mirror ends. Grants, policies and indexes are not in it either, and are compared ({@code DefinitionCopier}).
  */
 package dev.meander.transfer.mirror;

@@ -40,6 +40,7 @@ final class PageBuilder {
     private final FeedPosition.Builder position;
     private final int limit;
     private final long maxHeapBytes;
+    private final long beganMicros;
     private final LongSupplier timeMillis;
     private final List<ItemChange> changes = new ArrayList<>();
     private final List<HistoryRecord> records = new ArrayList<>();
@@ -55,6 +56,7 @@ final class PageBuilder {
         this.itemized = form == Form.ITEMIZED_CHANGES;
         this.keepsRecords = form == Form.RECORDS;
         this.marked = position.build();
+        this.beganMicros = scope.cluster.loop.wallMicros();
         this.maxHeapBytes = scope.options.maxAnswerBytes() / 4;
         this.timeMillis = scope.cluster.peers::timeMillis;
         // Timers and requests of earlier rounds may keep this object, which is then no longer counted.
@@ -103,7 +105,9 @@ final class PageBuilder {
         if (keepsRecords) {
             keep(HistoryRecord.put(0, 0, name, row, HistoryRecord.NO_ORIGIN, 0));
         } else {
-            addPut(name, row, KeptVersions.shown(row, Rows.attributesAt(row), row.length, Rows.version(row, 0)));
+            long version = KeptVersions.shown(row, Rows.attributesAt(row), row.length, Rows.version(row, 0));
+            // The versions of a promoted standby are years ahead, and tell no time.
+            addPut(name, row, version - beganMicros > KeptVersions.LEAD_MICROS / 2 ? beganMicros : version);
         }
     }
 
