@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.meander.bench.Ceiling.Trial;
 import dev.meander.bench.floor.FloorCommand;
+import dev.meander.bench.peers.LookupsCommand;
 import dev.meander.bench.peers.PeersCommand;
 import dev.meander.bench.peers.RanksCommand;
 import dev.meander.bench.peers.ZonesCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.Option;
             PeersCommand.class,
             ZonesCommand.class,
             RanksCommand.class,
+            LookupsCommand.class,
             PlacementCommand.class
         })
 public final class BenchCommand implements Callable<Integer> {

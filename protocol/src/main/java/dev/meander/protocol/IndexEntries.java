@@ -11,8 +11,10 @@ import dev.meander.geo.Cells;
 import dev.meander.geo.Key;
 import dev.meander.geo.Position;
 import dev.meander.geo.Span;
+import dev.meander.wire.IndexTable;
 import dev.meander.wire.WireIndex;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names and places the entries of one index. All of this is part of the storage format.
@@ -73,9 +75,23 @@ public final class IndexEntries {
         return name.byteAt(0) == LAYER_BYTES && name.byteAt(1) == 0 && name.byteAt(2) == 1;
     }
 
-    /** Whether the home that says so lets lookups use it. */
-    public static boolean isOpen(WireIndex index) {
-        return index.getPhase() == WireIndex.Phase.OPENING || index.getPhase() == WireIndex.Phase.OPEN;
+    /** Whether a range that has it so serves its entries. */
+    public static boolean isOpen(@Nullable WireIndex index) {
+        return index != null
+                && (index.getPhase() == WireIndex.Phase.OPENING || index.getPhase() == WireIndex.Phase.OPEN);
+    }
+
+    public static @Nullable WireIndex numbered(IndexTable table, long number) {
+        for (WireIndex index : table.getIndexesList()) {
+            if (index.getNumber() == number) {
+                return index;
+            }
+        }
+        return null;
+    }
+
+    public static IndexTable later(IndexTable one, IndexTable other) {
+        return other.getRevision() > one.getRevision() ? other : one;
     }
 
     /** False once it is being removed. A field has one such index at most. */
@@ -114,20 +130,21 @@ public final class IndexEntries {
         return ItemName.of(layerBytes, id);
     }
 
-    /** The step that puts the item's entry in this cell. */
-    public ChangeRecord put(ItemName item, long cell, long version) {
-        return step(ChangeRecord.ARRIVES, item, cell, version).with(cell, 0, 0);
+    /** The step that puts the item's entry in this cell. The entry's value is its <em>hint</em>: the item's own cell at this version. */
+    public ChangeRecord put(ItemName item, long cell, long version, long hint) {
+        return step(ChangeRecord.ARRIVES, item, cell, version, ByteString.copyFrom(Longs.toByteArray(hint)))
+                .with(cell, 0, 0);
     }
 
     /** The step that removes it from there, if it is older. */
     public ChangeRecord removal(ItemName item, long cell, long version) {
-        return step(ChangeRecord.DELETED | ChangeRecord.HAS_ORIGIN, item, cell, version)
+        return step(ChangeRecord.DELETED | ChangeRecord.HAS_ORIGIN, item, cell, version, ByteString.EMPTY)
                 .with(0, cell, 0);
     }
 
-    private ChangeRecord step(int flags, ItemName item, long cell, long version) {
+    private ChangeRecord step(int flags, ItemName item, long cell, long version, ByteString value) {
         ItemName name = nameOf(Arrays.copyOfRange(item.bytes(), item.idOffset(), item.bytes().length));
         Position at = Cells.centre(cell);
-        return ChangeRecord.of(flags, name, at.lat(), at.lon(), version, ByteString.EMPTY, ByteString.EMPTY);
+        return ChangeRecord.of(flags, name, at.lat(), at.lon(), version, value, ByteString.EMPTY);
     }
 }

@@ -12,6 +12,7 @@ import dev.meander.client.ItemChange;
 import dev.meander.client.Lookup;
 import dev.meander.client.LookupPage;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Change.Condition;
@@ -25,10 +26,12 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,8 +54,14 @@ class LookupScenarioTest {
 
         assertThat(page.items()).map(Name::of).containsExactly(bike(17));
         assertThat(page.explain().ranges()).hasSize(1);
-        // The entries, the item's home for it and for the index, and its ground.
-        assertThat(page.explain().requests() - page.explain().hedges()).isEqualTo(4);
+        assertThat(page.explain().requests() - page.explain().hedges()).isEqualTo(2);
+
+        stage.save(put(bike(17), EAST, "u17"));
+        page = stage.await(stage.client.client.lookUp(lookup));
+
+        assertThat(page.items()).map(Name::of).containsExactly(bike(17));
+        // Now also the item's home, and its new ground unless the home still has the change.
+        assertThat(page.explain().requests() - page.explain().hedges()).isBetween(3, 4);
         stage.finish();
     }
 
@@ -164,17 +173,14 @@ class LookupScenarioTest {
     }
 
     @Test
-    void noHomeStopsKeepingAnIndexWhileAnotherLetsLookupsUseIt() {
+    void noHomeStopsKeepingAnIndexWhileTheGroundServesIt() {
         Stage stage = splitStage(1, 3);
-        Key middle = Key.home(Long.MAX_VALUE / 2);
-        stage.split(middle);
-        Name told = bikeAtHome(stage, IndexEntries.KEEPER);
-        Name untold = bikeAtHome(stage, middle);
+        Name told = bikesAtHome(stage, IndexEntries.KEEPER).findFirst().orElseThrow();
         index(stage);
-        stage.save(put(untold, WEST, "u1"));
+        stage.save(put(bike(1000), WEST, "u1"));
         assertThat(found(stage, "u1")).hasSize(1);
         stage.lead(IndexEntries.KEEPER, stage.cluster.machines.get(0));
-        stage.lead(middle, stage.cluster.machines.get(1));
+        stage.lead(IndexEntries.AREA.start(), stage.cluster.machines.get(1));
         stage.cluster.network.setCensor(message -> message.hasDropStep() ? spoilt(message) : message);
 
         var removal = stage.client.client.dropIndex("bikes", "s");
@@ -185,6 +191,25 @@ class LookupScenarioTest {
         assertThat(removal).isNotDone();
         assertThat(result.error() != null || result.hits().size() == 2).isTrue();
         stage.cluster.network.setCensor(message -> message);
+        stage.finish();
+    }
+
+    @Test
+    void aMergeWithGroundThatHasHeardOfNoIndexLeavesItOpen() {
+        Stage stage = splitStage(1, 3);
+        index(stage);
+        stage.save(put(bike(1), WEST, "u1"));
+        stage.cluster.await("a merge", 60, () -> {
+            stage.cluster.order(Order.newBuilder()
+                    .setRange(
+                            stage.cluster.ranges(Span.GROUND).reversed().get(1).getId())
+                    .setMerge(stage.cluster.rangeOf(IndexEntries.AREA.start()).getId()));
+            return !Wire.span(stage.cluster.rangeOf(IndexEntries.AREA.start()))
+                    .start()
+                    .equals(IndexEntries.AREA.start());
+        });
+
+        assertThat(found(stage, "u1")).hasSize(1);
         stage.finish();
     }
 
@@ -249,6 +274,35 @@ class LookupScenarioTest {
     }
 
     @Test
+    void whileTheEntriesAreOutOnlyTheWritesThatNeedThemAreRefused() {
+        Stage stage = splitStage(1, 6);
+        index(stage);
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(IndexEntries.AREA.start()));
+        List<Machine> others = stage.cluster.running().stream()
+                .filter(machine -> !holders.contains(machine))
+                .toList();
+        Key home = bike(1).stored().homeKey();
+        List<Name> bikes = bikesAtHome(stage, home).limit(3).toList();
+        bikes.subList(0, 2).forEach(name -> stage.save(put(name, WEST, "u1")));
+        stage.place(home, others);
+        stage.place(new Key(WEST.cell(), 0), others);
+        stage.place(IndexEntries.AREA.start(), holders);
+        holders.subList(0, 2).forEach(machine -> machine.stop(true));
+        stage.world.runFor(8 * SECONDS);
+
+        assertThat(errorOf(stage, put(bikes.get(2), WEST, "u1"))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(errorOf(stage, patch(bikes.get(0), WEST, Map.of("s", Optional.of("u2")))))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        // Only the ground could tell that the first such put changes the value.
+        assertThat(errorOf(stage, put(bikes.get(0), WEST, "u2"))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(errorOf(stage, put(bikes.get(1), WEST, "u2"))).isEqualTo(ErrorCode.UNAVAILABLE);
+        stage.save(put(bikes.get(1), WEST, "u1"));
+
+        holders.subList(0, 2).forEach(Machine::start);
+        stage.finish();
+    }
+
+    @Test
     void indexesAreRefusedUntilTheClusterIsUpgraded() {
         Stage stage = Stage.atVersion(4, 1, 3, Map.of());
         var build = stage.client.client.createIndex("bikes", "s");
@@ -292,20 +346,18 @@ class LookupScenarioTest {
         }
     }
 
-    /** No home takes a step for a key of the ground. */
+    /** No range takes a step of an index for the first key of the ground. */
     private static Message spoilt(Message message) {
         Message.Builder spoilt = message.toBuilder();
         spoilt.getDropStepBuilder().clearKey();
         return spoilt.build();
     }
 
-    private static Name bikeAtHome(Stage stage, Key home) {
+    private static Stream<Name> bikesAtHome(Stage stage, Key home) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(Stage::bike)
                 .filter(name -> Wire.span(stage.cluster.rangeOf(home))
-                        .contains(name.stored().homeKey()))
-                .findFirst()
-                .orElseThrow();
+                        .contains(name.stored().homeKey()));
     }
 
     private static Edit put(Name name, Point place, String user) {
@@ -330,6 +382,10 @@ class LookupScenarioTest {
         SimClient.Result result = stage.client.readNow(lookup(user));
         assertThat(result.error()).isNull();
         return result.hits().stream().map(hit -> Name.of(hit.item())).toList();
+    }
+
+    private static ErrorCode errorOf(Stage stage, Edit edit) {
+        return requireNonNull(stage.client.writeNow(edit).error()).code();
     }
 
     private static ErrorCode errorOf(Stage stage, String user) {

@@ -3,11 +3,13 @@ package dev.meander.server.drop;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.ground.GroundState;
 import dev.meander.server.home.index.HomeIndexes.Progress;
-import dev.meander.server.home.state.FieldIndexes;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
@@ -32,8 +34,9 @@ record DropSteps(
     void handle(DropStepRequest request, Consumer<Message.Builder> reply) {
         Key key = Wire.key(request.getKey());
         DropStep.Kind kind = request.getStep().getKind();
-        if (kind != DropStep.Kind.ASK
-                && RangeKind.of(key) != (kind == DropStep.Kind.ERASE ? RangeKind.GROUND : RangeKind.HOME)) {
+        boolean forGround =
+                kind == DropStep.Kind.ERASE || (kind == DropStep.Kind.INDEXES && IndexEntries.AREA.contains(key));
+        if (kind != DropStep.Kind.ASK && RangeKind.of(key) != (forGround ? RangeKind.GROUND : RangeKind.HOME)) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a step for a range of this kind"));
             return;
         }
@@ -91,11 +94,20 @@ record DropSteps(
             return;
         }
         if (step.getKind() == DropStep.Kind.INDEXES) {
-            Runnable report = () -> services.loop().execute(() -> reportIndex(replica, step, answer, reply));
+            // A merge that is logged after it adds keys whose readers may yet lack it.
+            Span keys = replica.span();
+            Runnable report = () -> services.loop().execute(() -> {
+                if (replica.span().equals(keys)) {
+                    reportIndex(replica, step, answer, reply);
+                } else {
+                    lost.run();
+                }
+            });
             IndexUpdate.Builder update = IndexUpdate.newBuilder().setTable(step.getIndexes());
             leader.addHearsay(request.getDisksList());
-            if (((HomeState) replica.state()).indexes().table().getRevision()
-                    >= step.getIndexes().getRevision()) {
+            // The ground always logs it, so that the reply waits for its readers.
+            if (replica.state() instanceof HomeState home
+                    && home.indexes().table().getRevision() >= step.getIndexes().getRevision()) {
                 report.run();
             } else if (!leader.propose(Command.newBuilder().setIndexes(update).build(), _ -> report.run(), lost)) {
                 lost.run();
@@ -124,14 +136,18 @@ record DropSteps(
     }
 
     private void reportIndex(
-            Replica home, DropStep step, Consumer<DropStepReply> answer, Consumer<Message.Builder> reply) {
-        Progress progress =
-                advance.apply(home, requireNonNull(FieldIndexes.numbered(step.getIndexes(), step.getRun())));
+            Replica range, DropStep step, Consumer<DropStepReply> answer, Consumer<Message.Builder> reply) {
+        WireIndex index = requireNonNull(IndexEntries.numbered(step.getIndexes(), step.getRun()));
+        Progress progress = range.state() instanceof GroundState ground
+                ? IndexEntries.isOpen(ground.openIndex(step.getRun())) == IndexEntries.isOpen(index)
+                        ? Progress.DONE
+                        : Progress.STUCK
+                : advance.apply(range, index);
         if (progress == Progress.STUCK) {
-            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "range " + home.id() + " is waiting for the ground"));
+            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "range " + range.id() + " is waiting for the ground"));
         } else {
             answer.accept(DropStepReply.newBuilder()
-                    .setSpan(Wire.of(home.span()))
+                    .setSpan(Wire.of(range.span()))
                     .setPending(progress == Progress.BUSY)
                     .setBuilding(progress == Progress.BUSY)
                     .build());

@@ -1,6 +1,5 @@
 package dev.meander.server.drop;
 
-import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.IndexEntries;
@@ -33,8 +32,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which indexes there are, for any home that this server leads. For the home that decides on them, it also takes each index through
- * its phases: it logs the next one when every range has done its part of the last. The package {@code home.index} has the argument.
+ * Serves the home that decides on indexes, while this server leads it. It takes each index through its phases, and logs the next one when
+ * every range has done its part of the last. The package {@code home.index} has the argument.
  */
 final class IndexKeeper {
     private static final long STALLED_NANOS = 1_000_000_000L;
@@ -53,19 +52,16 @@ final class IndexKeeper {
     }
 
     void handle(IndexRequest request, Consumer<Message.Builder> reply) {
-        Key key = request.hasChange() ? IndexEntries.KEEPER : Wire.key(request.getHome());
-        Replica home = replicas.owning(key);
+        Replica home = replicas.owning(IndexEntries.KEEPER);
         Consumer<Failure> fail = failure -> reply.accept(Message.newBuilder().setFailure(failure));
-        if (!Span.HOMES.contains(key)) {
-            fail.accept(Wire.failure(Failure.Code.INVALID, "not the key of a home"));
-        } else if (home == null) {
-            fail.accept(replicas.notHere(key));
+        if (home == null) {
+            fail.accept(replicas.notHere(IndexEntries.KEEPER));
         } else if (!home.leadsReads()) {
             fail.accept(home.notLeader());
         } else {
             // Also after a change, which may have lost to another: the caller goes by the table.
             Runnable answer = () -> home.confirmLead(
-                    () -> reply.accept(answer(home, key, request.getLayer())), () -> fail.accept(home.notLeader()));
+                    () -> reply.accept(answer(home, request.getLayer())), () -> fail.accept(home.notLeader()));
             Failure refusal = request.hasChange() ? change(request.getLayer(), request.getChange(), answer) : null;
             if (refusal != null) {
                 fail.accept(refusal);
@@ -75,14 +71,12 @@ final class IndexKeeper {
         }
     }
 
-    private Message.Builder answer(Replica home, Key key, String layer) {
-        if (!home.span().contains(key) || !home.leadsReads() || !home.replicated() || home.isHeld()) {
+    private Message.Builder answer(Replica home, String layer) {
+        if (!home.leadsReads() || !home.replicated() || home.isHeld()) {
             return Message.newBuilder().setFailure(home.notLeader());
         }
-        HomeState state = (HomeState) home.state();
-        IndexTable table = state.indexes().table();
-        IndexReply.Builder answer =
-                IndexReply.newBuilder().setRestoring(state.restoreFence().closes(layer));
+        IndexTable table = ((HomeState) home.state()).indexes().table();
+        IndexReply.Builder answer = IndexReply.newBuilder();
         answer.getTableBuilder().setRevision(table.getRevision());
         for (WireIndex index : table.getIndexesList()) {
             if (layer.isEmpty() || index.getLayer().equals(layer)) {
@@ -221,7 +215,11 @@ final class IndexKeeper {
                 DropStep.Builder tell = DropStep.newBuilder()
                         .setKind(DropStep.Kind.INDEXES)
                         .setIndexes(indexes().table());
-                run(Span.HOMES, tell, index.getPhase() == Phase.ERASING ? this::erase : this::finish);
+                boolean forHomes = index.getPhase() == Phase.BUILDING || index.getPhase() == Phase.ERASING;
+                run(
+                        forHomes ? Span.HOMES : IndexEntries.AREA,
+                        tell,
+                        index.getPhase() == Phase.ERASING ? this::erase : this::finish);
             } else if (finished && !logging && home.leader().obstacle() == null) {
                 logging = true;
                 log(home, index, next(), () -> logging = false);

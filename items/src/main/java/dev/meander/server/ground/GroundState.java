@@ -32,6 +32,7 @@ import dev.meander.wire.Command;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Fetched;
+import dev.meander.wire.IndexTable;
 import dev.meander.wire.Note;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
@@ -39,6 +40,7 @@ import dev.meander.wire.ShapeReply;
 import dev.meander.wire.ShapeStep;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
+import dev.meander.wire.WireIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -93,6 +95,9 @@ public final class GroundState implements RangeState {
 
     private final ErasedDrops erased;
 
+    /** Empty unless the range has had keys of entries. */
+    private IndexTable indexes;
+
     private final RangeShapes shapes;
     private final RestoreFence fence;
     private final RangeHistory history;
@@ -128,6 +133,7 @@ public final class GroundState implements RangeState {
         this.floorWhenLost = meta.getFloorWhenLost();
         this.erased = new ErasedDrops(meta);
         this.fence = new RestoreFence(meta);
+        this.indexes = meta.getIndexes();
         this.shapes = new RangeShapes(meta.getShapes());
         this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
@@ -156,6 +162,12 @@ public final class GroundState implements RangeState {
      */
     public boolean isStoredBy(long durableCheckpoint) {
         return open && pages.absentChangedIn() <= durableCheckpoint;
+    }
+
+    /** Null unless the range serves the entries of the index with this number. */
+    public @Nullable WireIndex openIndex(long number) {
+        WireIndex index = IndexEntries.numbered(indexes, number);
+        return IndexEntries.isOpen(index) ? index : null;
     }
 
     /** Null unless it is open. */
@@ -314,7 +326,7 @@ public final class GroundState implements RangeState {
                         : ChangeRecords.unpack(steps).stream()
                                 .filter(step -> !isNewItem(step) || pageReads.isClaimed(step))
                                 .toList();
-        if ((blind && reading.isEmpty()) || command.hasRestore()) {
+        if ((blind && reading.isEmpty()) || command.hasRestore() || command.hasIndexes()) {
             return true;
         }
         if (!command.hasSteps() && !command.hasForget() && !command.hasSplit()) {
@@ -455,6 +467,10 @@ public final class GroundState implements RangeState {
     private @Nullable Object applyLocked(Command command, Changes changes) {
         if (command.hasForget()) {
             forget(command.getForget(), changes);
+            return null;
+        }
+        if (command.hasIndexes()) {
+            indexes = IndexEntries.later(indexes, command.getIndexes().getTable());
             return null;
         }
         if (command.hasRestore()) {
@@ -718,7 +734,10 @@ public final class GroundState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return erased.describe(fence.describe(history.describe(shapes.describe(RangeMeta.newBuilder()))))
+        RangeMeta.Builder meta = indexes.getRevision() == 0
+                ? RangeMeta.newBuilder()
+                : RangeMeta.newBuilder().setIndexes(indexes);
+        return erased.describe(fence.describe(history.describe(shapes.describe(meta))))
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(lastNote)

@@ -38,6 +38,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.WireIndex;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -304,6 +305,10 @@ public final class QueryService {
         if (fence != null && (fence.onlyLayer().isEmpty() || request.getLayersCount() > 0 || goesByHistory)) {
             return Message.newBuilder().setFailure(fence.noReads());
         }
+        Message.Builder refusal = request.getIndex() == 0 ? null : whyNoEntries(request.getIndex(), ranges);
+        if (refusal != null) {
+            return refusal;
+        }
         boolean hasSome = reply.getAnsweredCount() > 0 || reply.hasGaveUpAtM();
         // A nearest search's rows may all be outdone by those on the disk, while any other's answer is final.
         int rounds = guessesItsReads(request) && waitedNanos < MAX_GUESSING_NANOS ? MAX_ROUNDS : 1;
@@ -357,6 +362,22 @@ public final class QueryService {
         services.counters().count(QUERIES);
         ranges.addTimes(reply);
         return services.clusterTime().tell(Message.newBuilder()).setQueryReply(reply.setLoad(queue.load()));
+    }
+
+    /** Null if each range that has been read serves the index. */
+    private static Message.@Nullable Builder whyNoEntries(long number, HeldRanges ranges) {
+        for (Replica replica : ranges.held()) {
+            GroundState state = (GroundState) replica.state();
+            WireIndex index = state.openIndex(number);
+            if (index == null) {
+                return Message.newBuilder()
+                        .setQueryReply(QueryReply.newBuilder().setIndexClosed(true));
+            }
+            if (state.restoreFence().closes(index.getLayer())) {
+                return Message.newBuilder().setFailure(state.restoreFence().noReads());
+            }
+        }
+        return null;
     }
 
     private static boolean hasOutlines(QueryRequest request, QueryReply.Builder reply, HeldRanges ranges) {

@@ -36,7 +36,7 @@ class IndexEntryRulesTest {
 
     @Test
     void aLateRemovalLeavesTheEntryOfALaterChange() {
-        take(INDEX.put(BIKE, CELL, 300));
+        take(INDEX.put(BIKE, CELL, 300, 0));
         take(INDEX.removal(BIKE, CELL, 200));
 
         assertThat(ground.items()).isOne();
@@ -45,14 +45,14 @@ class IndexEntryRulesTest {
     @Test
     void aBuildsPutThatComesAfterTheRemovalLeavesNoEntry() {
         take(INDEX.removal(BIKE, CELL, 300));
-        take(INDEX.put(BIKE, CELL, 200));
+        take(INDEX.put(BIKE, CELL, 200, 0));
 
         assertThat(ground.items()).isZero();
     }
 
     @Test
     void anItemThatIsOlderThanTheFloorGetsItsEntry() {
-        take(INDEX.put(BIKE, CELL, 50));
+        take(INDEX.put(BIKE, CELL, 50, 0));
 
         assertThat(ground.items()).isOne();
     }

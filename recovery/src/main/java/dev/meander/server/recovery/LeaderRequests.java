@@ -267,12 +267,12 @@ final class LeaderRequests {
         }
 
         void takeIndexes() {
-            if (replica.kind() == RangeKind.HOME) {
+            if (replica.kind() == RangeKind.CONTROL) {
+                reply.accept(Message.newBuilder().setFailure(wrongKind()));
+            } else {
                 propose(
                         Command.newBuilder().setIndexes(IndexUpdate.newBuilder().setTable(request.getIndexes())),
                         _ -> {});
-            } else {
-                reply.accept(Message.newBuilder().setFailure(wrongKind()));
             }
         }
 

@@ -2,7 +2,9 @@ package dev.meander.sim.load;
 
 import static dev.meander.sim.world.World.MILLIS;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Table;
 import com.google.common.math.LongMath;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
@@ -20,6 +22,7 @@ import dev.meander.sim.check.Read.Terms;
 import dev.meander.sim.check.Shaping;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +42,8 @@ import java.util.stream.Stream;
 public final class Workload {
     private static final List<String> LAYERS = List.of("bikes", "shops", "é");
 
+    private static final Pattern NO_INDEX = Pattern.compile("needs an index|being built");
+
     private record Resident(Name name, Town town) {}
 
     private final World world;
@@ -47,6 +53,10 @@ public final class Workload {
     private final List<Resident> bouncers = new ArrayList<>();
     private final List<Resident> drifters = new ArrayList<>();
     private final Map<Name, Long> versions = new HashMap<>();
+
+    /** By layer and field: since when its index has surely been there. */
+    private final Table<String, String, Long> indexedSince = HashBasedTable.create();
+
     private final int maxPadding;
     private final long restNanos;
     private int fairs;
@@ -126,8 +136,12 @@ public final class Workload {
         long pauseNanos = world.chance(0.3) ? 20 * MILLIS : wanted ? 1500 * MILLIS : 20_000 * MILLIS;
         world.after(world.between(1, pauseNanos), () -> {
             if (!stopped) {
+                indexedSince.remove(layer, field);
                 world.pick(clients).index(layer, field, wanted, ended -> {
-                    world.pick(clients).read(byField(layer, field), Pace.EAGER, result -> {});
+                    if (wanted && ended) {
+                        indexedSince.put(layer, field, world.now());
+                    }
+                    lookUp(world.pick(clients), byField(layer, field), Pace.EAGER, () -> {});
                     keepIndexing(layer, field, wanted != ended);
                 });
             }
@@ -145,8 +159,23 @@ public final class Workload {
         edit.details().fields().forEach((field, value) -> {
             if (value.isPresent() && world.chance(0.3)) {
                 Question question = Question.byField(edit.name().layer(), List.of(new Clause(field, "=", value.get())));
-                world.pick(clients).read(question, Pace.EAGER, result -> {});
+                lookUp(world.pick(clients), question, Pace.EAGER, () -> {});
             }
+        });
+    }
+
+    private void lookUp(SimClient client, Question question, Pace pace, Runnable done) {
+        long began = world.now();
+        client.read(question, pace, result -> {
+            Long since = indexedSince.get(
+                    question.layers().getFirst(),
+                    question.terms().where().getFirst().field());
+            if (since != null
+                    && since <= began
+                    && NO_INDEX.matcher(String.valueOf(result.error())).find()) {
+                throw new Violation("an index stays", question + " got " + result.error());
+            }
+            done.run();
         });
     }
 
@@ -422,10 +451,11 @@ public final class Workload {
 
     private void read(SimClient client) {
         if (indexing && world.chance(0.4)) {
-            read(
+            lookUp(
                     client,
                     byField(world.pick(LAYERS), world.pick(Change.FIELDS)),
-                    new Pace(world.between(1, 50 * MILLIS), 0));
+                    new Pace(world.between(1, 50 * MILLIS), 0),
+                    () -> rest(() -> read(client)));
             return;
         }
         if (shaping && world.chance(0.5)) {
@@ -457,7 +487,7 @@ public final class Workload {
     }
 
     private void read(SimClient client, Question question, Pace pace) {
-        boolean paged = List.of(Kind.STREAM, Kind.EXPORT, Kind.BY_FIELD).contains(question.kind());
+        boolean paged = question.kind() == Kind.STREAM || question.kind() == Kind.EXPORT;
         client.read(
                 question,
                 paged ? pace : Pace.EAGER,

@@ -20,6 +20,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +29,7 @@ import java.util.function.BiConsumer;
 /** Reads the next entries of one value, in order, from one range. Entries never move, so it needs no notes. */
 final class EntryRead extends GroundRead<Piece> {
     /** Of an entry in a reply, with an id of the usual length. */
-    private static final int ENTRY_BYTES = 64;
+    private static final int ENTRY_BYTES = 56;
 
     private static final Comparator<ItemName> ORDER =
             Comparator.comparingLong(ItemName::hash).thenComparing(Comparator.naturalOrder());
@@ -45,10 +46,14 @@ final class EntryRead extends GroundRead<Piece> {
         }
     }
 
+    /** @param hint the cell that its item had when it got the value */
+    record Entry(ItemName name, long hint) {}
+
     private final IndexEntries index;
     private final From from;
     private final int wanted;
-    private final BiConsumer<List<ItemName>, From> onEntries;
+    private final BiConsumer<List<Entry>, From> onEntries;
+    private final Runnable onClosed;
 
     /** @param onEntries is given about so many entries or none, and where the next ones start */
     EntryRead(
@@ -57,12 +62,14 @@ final class EntryRead extends GroundRead<Piece> {
             IndexEntries index,
             From from,
             int wanted,
-            BiConsumer<List<ItemName>, From> onEntries) {
+            BiConsumer<List<Entry>, From> onEntries,
+            Runnable onClosed) {
         super(scope, trace);
         this.index = index;
         this.from = from;
         this.wanted = wanted;
         this.onEntries = onEntries;
+        this.onClosed = onClosed;
     }
 
     static Circle pointOf(long cell) {
@@ -98,6 +105,10 @@ final class EntryRead extends GroundRead<Piece> {
     @Override
     void received(Ask ask, Message message) {
         QueryReply reply = message.getQueryReply();
+        if (reply.getIndexClosed()) {
+            finish(onClosed);
+            return;
+        }
         Key end = reply.getAnsweredList().stream()
                 .map(Wire::span)
                 .filter(span -> span.contains(from.key))
@@ -115,20 +126,24 @@ final class EntryRead extends GroundRead<Piece> {
             return;
         }
         From next = new From(end, amidKey ? reply.getReadUpTo().getName() : ByteString.EMPTY);
-        List<ItemName> entries = new ArrayList<>();
+        List<Entry> entries = new ArrayList<>();
         for (Chunk chunk : Chunk.of(reply)) {
             for (RowGroup rows = chunk.rows(); rows.next(); ) {
                 ItemName entry = index.nameOf(Rows.id(chunk.bytes, rows.headAt()));
                 if (!from.isPast(entry) && (end.cell() > from.key.cell() || next.isPast(entry))) {
-                    entries.add(entry);
+                    entries.add(new Entry(entry, ByteBuffer.wrap(chunk.bytes).getLong(rows.valueAt())));
                 }
             }
         }
-        entries.sort(ORDER);
+        entries.sort(Comparator.comparing(Entry::name, ORDER));
+        finish(() -> onEntries.accept(entries, next));
+    }
+
+    private void finish(Runnable then) {
         cluster.outages.served(from.key);
         cancel(other -> true);
         end();
-        onEntries.accept(entries, next);
+        then.run();
     }
 
     @Override

@@ -2,7 +2,9 @@ package dev.meander.client.internal.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
@@ -11,13 +13,14 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.ReadResult;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.read.EntryRead.Entry;
 import dev.meander.client.internal.read.EntryRead.From;
+import dev.meander.client.internal.routing.KnownIndex;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
-import dev.meander.wire.IndexReply;
 import dev.meander.wire.IndexRequest;
 import dev.meander.wire.WireIndex;
 import java.util.ArrayList;
@@ -25,14 +28,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One page of a lookup by field. It reads entries, gets their items, and keeps those that meet its conditions. Beside the gets it asks a
- * home whether the index is still open, since its entries prove nothing otherwise.
- */
+/** One page of a lookup by field. It reads entries, gets their items, and keeps those that meet its conditions. */
 public final class FieldLookup {
     /** A page ends once its values take so much. */
     private static final int PAGE_BYTES = 8 << 20;
@@ -60,64 +61,73 @@ public final class FieldLookup {
     }
 
     public void start() {
-        List<WireIndex> known = scope.cluster.indexes.getIfPresent(spec.layer());
-        WireIndex index = known == null ? null : choose(known, IndexEntries::isOpen);
-        if (index == null) {
-            askHome(anyHome(), this::begin);
+        KnownIndex known = choose(requireNonNullElse(scope.cluster.indexes.getIfPresent(spec.layer()), List.of()));
+        if (known == null) {
+            askForIndexes(0);
         } else {
-            new Attempt(index).read();
+            new Attempt(known).read();
         }
     }
 
-    private void begin(IndexReply reply) {
-        List<WireIndex> indexes = reply.getTable().getIndexesList();
-        WireIndex open = choose(indexes, IndexEntries::isOpen);
-        WireIndex building = choose(indexes, IndexEntries::isWanted);
-        if (open != null) {
-            new Attempt(open).read();
-        } else if (building != null) {
-            fail(ErrorCode.UNAVAILABLE, "the index on " + building.getField() + " is being built");
-        } else if (cursor != null && indexes.stream().anyMatch(index -> equalities.containsKey(index.getField()))) {
-            fail(ErrorCode.CURSOR_EXPIRED, "the cursor's index has been removed or built anew; begin again without it");
-        } else {
-            fail(
-                    ErrorCode.INVALID,
-                    "a lookup needs an index on the field of one of its = conditions, and layer " + spec.layer()
-                            + " has none on "
-                            + (equalities.isEmpty() ? "any" : String.join(" or ", equalities.keySet())));
-        }
-    }
-
-    private @Nullable WireIndex choose(List<WireIndex> indexes, Predicate<WireIndex> fit) {
-        return equalities.keySet().stream()
-                .flatMap(field ->
-                        indexes.stream().filter(index -> index.getField().equals(field)))
-                .filter(index -> fit.test(index) && (cursor == null || cursor.index() == index.getNumber()))
-                .findFirst()
-                .orElse(null);
-    }
-
-    private Key anyHome() {
-        return Key.home(scope.cluster.loop.random().nextLong() >>> 1);
-    }
-
-    private void askHome(Key home, Consumer<IndexReply> then) {
-        IndexCall.ask(scope, home, IndexRequest.newBuilder().setLayer(spec.layer()), trace, reply -> {
-            scope.cluster.indexes.put(spec.layer(), reply.getTable().getIndexesList());
-            if (reply.getRestoring()) {
-                fail(ErrorCode.UNAVAILABLE, "the layer is being restored");
+    /** @param refused the number of an index that the ground has just refused, or 0 */
+    private void askForIndexes(long refused) {
+        IndexCall.ask(scope, IndexRequest.newBuilder().setLayer(spec.layer()), trace, reply -> {
+            List<WireIndex> all = reply.getTable().getIndexesList();
+            List<KnownIndex> open = all.stream()
+                    .filter(index -> index.getPhase() == WireIndex.Phase.OPEN && index.getNumber() != refused)
+                    .map(KnownIndex::new)
+                    .toList();
+            scope.cluster.indexes.put(spec.layer(), open);
+            KnownIndex known = choose(open);
+            if (known == null) {
+                refuse(all.stream()
+                        .filter(index -> IndexEntries.isWanted(index) && equalities.containsKey(index.getField()))
+                        .toList());
             } else {
-                then.accept(reply);
+                new Attempt(known).read();
             }
         });
+    }
+
+    private @Nullable KnownIndex choose(List<KnownIndex> open) {
+        for (String field : equalities.keySet()) {
+            for (KnownIndex known : open) {
+                if (known.entries.index.getField().equals(field) && suitsCursor(known.entries.index)) {
+                    return known;
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean suitsCursor(WireIndex index) {
+        return cursor == null || cursor.index() == index.getNumber();
+    }
+
+    /** @param fitting the indexes on the fields of its conditions */
+    private void refuse(List<WireIndex> fitting) {
+        if (fitting.isEmpty()) {
+            fail(
+                    ErrorCode.INVALID,
+                    "a lookup needs an index on the field of one of its = conditions"
+                            + (equalities.isEmpty()
+                                    ? ", and this one has no such condition"
+                                    : ", and layer " + spec.layer() + " has none on "
+                                            + String.join(" or ", equalities.keySet())));
+        } else if (fitting.stream().anyMatch(this::suitsCursor)) {
+            fail(ErrorCode.UNAVAILABLE, "the index on " + fitting.get(0).getField() + " is being built");
+        } else {
+            fail(ErrorCode.CURSOR_EXPIRED, "the cursor's index has been removed or built anew; begin again without it");
+        }
     }
 
     private void fail(ErrorCode code, String message) {
         scope.fail(Errors.onLoop(code, message));
     }
 
-    /** With an index that was open before it began. */
+    /** With one index. */
     private final class Attempt {
+        final KnownIndex known;
         final IndexEntries index;
         final long cell;
         final List<Item> items = new ArrayList<>();
@@ -126,23 +136,17 @@ public final class FieldLookup {
         From done;
 
         /** The entries that have been read beyond that, and where the next ones start. */
-        List<ItemName> entries = List.of();
+        List<Entry> entries = List.of();
 
         From unread;
         int examined;
         long valueBytes;
         long memory;
 
-        /** The answers that it waits for. */
-        int awaited;
-
-        /** Set if a home has said that the index is no longer open. */
-        @Nullable
-        IndexReply closed;
-
-        Attempt(WireIndex open) {
-            this.index = new IndexEntries(open);
-            this.cell = index.cellOf(requireNonNull(equalities.get(open.getField())));
+        Attempt(KnownIndex known) {
+            this.known = known;
+            this.index = known.entries;
+            this.cell = index.cellOf(requireNonNull(equalities.get(index.index.getField())));
             this.done = cursor == null ? new From(new Key(cell, 0), ByteString.EMPTY) : cursor.from(index);
             this.unread = done;
         }
@@ -154,19 +158,12 @@ public final class FieldLookup {
             }
             // One more shows whether there is a next page. Where further conditions match few, each read doubles.
             int wanted = Math.min(Math.max(spec.limit() + 1 - items.size(), examined), RequestLimits.MAX_READS);
-            new EntryRead(scope, trace, index, unread, wanted, (read, next) -> {
-                        entries = read;
-                        unread = next;
-                        awaited = 2;
-                        askHome(read.isEmpty() ? anyHome() : itemOf(read.get(0)).homeKey(), reply -> {
-                            boolean open = reply.getTable().getIndexesList().stream()
-                                    .anyMatch(now ->
-                                            now.getNumber() == index.index.getNumber() && IndexEntries.isOpen(now));
-                            closed = open ? null : reply;
-                            answered();
-                        });
-                        getItems();
-                    })
+            BiConsumer<List<Entry>, From> onEntries = (read, next) -> {
+                entries = read;
+                unread = next;
+                getItems();
+            };
+            new EntryRead(scope, trace, index, unread, wanted, onEntries, () -> askForIndexes(index.index.getNumber()))
                     .resume();
         }
 
@@ -183,25 +180,30 @@ public final class FieldLookup {
         }
 
         void getItems(int count) {
+            if (count == 0) {
+                take(List.of());
+                return;
+            }
             Scope part = scope.part(scope::fail);
             scope.onRelease(() -> part.end(() -> {}));
             long[] held = {0};
+            UnaryOperator<Item> weigh = item -> {
+                held[0] += item.memory();
+                if (held[0] > maxMemory && count > 1) {
+                    part.end(() -> scope.cluster.loop.execute(() -> getItems(Math.max(1, count / 8))));
+                }
+                return item;
+            };
+            List<Entry> some = entries.subList(0, count);
             List<ItemName> names =
-                    entries.subList(0, count).stream().map(this::itemOf).toList();
-            new MultiGet(
-                            part,
-                            trace,
-                            names,
-                            spec.values(),
-                            item -> {
-                                held[0] += item.memory();
-                                if (held[0] > maxMemory && count > 1) {
-                                    part.end(() -> scope.cluster.loop.execute(() -> getItems(Math.max(1, count / 8))));
-                                }
-                                return item;
-                            },
-                            results -> part.end(() -> take(results)))
-                    .start();
+                    some.stream().map(entry -> itemOf(entry.name())).toList();
+            MultiGet gets =
+                    new MultiGet(part, trace, names, spec.values(), weigh, results -> part.end(() -> take(results)));
+            if (known.isWorthHints(scope.cluster.loop.random())) {
+                gets.startAt(Lists.transform(some, Entry::hint), known::hintsMissed);
+            } else {
+                gets.start();
+            }
         }
 
         void take(List<ReadResult<Optional<Item>>> results) {
@@ -219,10 +221,12 @@ public final class FieldLookup {
                 });
             }
             examined += taken;
-            done = taken == entries.size() ? unread : From.after(entries.get(taken - 1), cell);
+            done = taken == entries.size()
+                    ? unread
+                    : From.after(entries.get(taken - 1).name(), cell);
             entries = entries.subList(taken, entries.size());
             scope.holdInAll(memory);
-            answered();
+            goOn();
         }
 
         boolean matches(Item item) {
@@ -234,21 +238,18 @@ public final class FieldLookup {
             return items.size() == spec.limit() || valueBytes >= PAGE_BYTES || memory >= maxMemory;
         }
 
-        void answered() {
-            if (--awaited > 0 || scope.hasEnded()) {
+        void goOn() {
+            if (scope.hasEnded()) {
                 return;
             }
             boolean last = done.key().cell() > cell;
-            if (closed != null) {
-                begin(closed);
-            } else if (last || isFull() || scope.cluster.loop.nanos() > enoughNanos) {
+            if (last || isFull() || scope.cluster.loop.nanos() > enoughNanos) {
                 Optional<String> next = last ? Optional.empty() : Optional.of(LookupCursor.text(index, done));
                 Trace.Snapshot ran = trace.snapshot();
                 onPage.accept(new LookupPage(items, next, () -> ran.explain(EntryRead.pointOf(cell))));
             } else if (entries.isEmpty()) {
                 read();
             } else {
-                awaited = 1;
                 getItems();
             }
         }

@@ -5,10 +5,8 @@ import dev.meander.client.FieldIndex;
 import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
-import dev.meander.geo.Key;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.Protocol;
-import dev.meander.protocol.Wire;
 import dev.meander.wire.IndexChange;
 import dev.meander.wire.IndexReply;
 import dev.meander.wire.IndexRequest;
@@ -49,7 +47,6 @@ public final class IndexCall {
     public static void list(Scope scope, String layer, Consumer<List<FieldIndex>> done) {
         ask(
                 scope,
-                IndexEntries.KEEPER,
                 IndexRequest.newBuilder().setLayer(layer),
                 new Trace(),
                 reply -> done.accept(reply.getTable().getIndexesList().stream()
@@ -61,13 +58,11 @@ public final class IndexCall {
     }
 
     /** A cluster that has yet to be upgraded has no index, and is not asked. */
-    static void ask(Scope scope, Key home, IndexRequest.Builder request, Trace trace, Consumer<IndexReply> then) {
+    static void ask(Scope scope, IndexRequest.Builder request, Trace trace, Consumer<IndexReply> then) {
         AwaitMap.forVersion(scope, () -> {
             if (scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7) {
-                Message message = Message.newBuilder()
-                        .setIndex(request.setHome(Wire.of(home)))
-                        .build();
-                new Locate(scope, home, message, reply -> then.accept(reply.getIndexReply()))
+                Message message = Message.newBuilder().setIndex(request).build();
+                new Locate(scope, IndexEntries.KEEPER, message, reply -> then.accept(reply.getIndexReply()))
                         .tracedBy(trace)
                         .resume();
             } else if (request.hasChange()) {
@@ -83,12 +78,7 @@ public final class IndexCall {
     }
 
     private void send(IndexRequest.Builder request) {
-        ask(
-                scope,
-                IndexEntries.KEEPER,
-                request.setLayer(layer),
-                new Trace(),
-                reply -> replied(reply, request.hasChange()));
+        ask(scope, request.setLayer(layer), new Trace(), reply -> replied(reply, request.hasChange()));
     }
 
     private void replied(IndexReply reply, boolean toChange) {

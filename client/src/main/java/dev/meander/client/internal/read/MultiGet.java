@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -104,11 +105,58 @@ public final class MultiGet extends Operation {
 
     public void start() {
         scope.hold(names.stream().mapToLong(MultiGet::memoryOf).sum());
+        locateAll(results.keySet());
+    }
+
+    /**
+     * Looks first at a cell for each name, and asks the homes only for those that are not there. An item that is found at a hint is one
+     * that a search would find there.
+     *
+     * @param missed is told the share of the others
+     */
+    void startAt(List<Long> hints, DoubleConsumer missed) {
+        scope.hold(names.stream().mapToLong(MultiGet::memoryOf).sum());
+        if (hasEnded()) {
+            return;
+        }
+        Set<ItemName> rest = new LinkedHashSet<>(names);
+        Runnable locateRest = () -> {
+            missed.accept(rest.size() / (double) names.size());
+            locateAll(rest);
+        };
+        Fetch fetch = new BatchFetch(part(error -> locateRest.run()), rest) {
+            @Override
+            boolean settle(Want want, Fetched fetched) {
+                if (fetched.hasItem() && rest.remove(want.name)) {
+                    found(want.name, fetched.getItem());
+                }
+                return true;
+            }
+
+            @Override
+            void finished() {
+                scope.end(locateRest);
+            }
+        };
+        for (int i = 0; i < names.size(); i++) {
+            // No note has a higher version, so the servers search none.
+            fetch.want(
+                    names.get(i),
+                    Place.newBuilder()
+                            .setName(names.get(i).toWire())
+                            .setCell(hints.get(i))
+                            .setVersion(Long.MAX_VALUE)
+                            .build());
+        }
+        fetch.resume();
+    }
+
+    private void locateAll(Set<ItemName> some) {
         if (hasEnded()) {
             return;
         }
         Map<Long, List<ItemName>> byHome = new LinkedHashMap<>();
-        for (ItemName name : results.keySet()) {
+        for (ItemName name : some) {
             Route home = cluster.map.route(name.homeKey());
             if (home != null) {
                 byHome.computeIfAbsent(home.position(), position -> new ArrayList<>())
@@ -257,7 +305,7 @@ public final class MultiGet extends Operation {
                 .resume();
     }
 
-    private final class BatchFetch extends Fetch {
+    private class BatchFetch extends Fetch {
         private final Set<ItemName> rest;
 
         BatchFetch(Scope own, Set<ItemName> rest) {

@@ -13,7 +13,6 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeHint;
-import dev.meander.wire.WireIndex;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -40,8 +39,8 @@ public final class Cluster {
     public final HedgeDelay hedgeDelay;
     public final HedgeBudget hedges = new HedgeBudget();
 
-    /** By layer: its indexes, as some home last gave them. */
-    public final Cache<String, List<WireIndex>> indexes = CacheBuilder.newBuilder()
+    /** By layer: its indexes that were open when they were last asked for. */
+    public final Cache<String, List<KnownIndex>> indexes = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(IndexEntries.MAX_INDEXES)
             .build();

@@ -1,43 +1,76 @@
 package dev.meander.server.home.index;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.IndexEntries;
+import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.FieldIndexes;
+import dev.meander.wire.Failure;
 import dev.meander.wire.StepReply;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the entries of one home's changes, for one leader. Nothing here calls back once that has ended. */
 public final class EntryWrites {
     private static final long NONE = -1;
+    private static final long STUCK_NANOS = 1_000_000_000L;
 
-    private final GroundCaller ground;
+    private final LedHome home;
     private final FieldIndexes indexes;
-    private final Counters counters;
-    private final BooleanSupplier isCurrent;
 
-    /** The layer of each step that is under way. */
-    private final Multiset<String> underWay = HashMultiset.create();
+    /** Oldest first. */
+    private final SequencedSet<Step> underWay = new LinkedHashSet<>();
 
-    public EntryWrites(GroundCaller ground, FieldIndexes indexes, Counters counters, BooleanSupplier isCurrent) {
-        this.counters = counters;
-        this.ground = ground;
-        this.indexes = indexes;
-        this.isCurrent = isCurrent;
+    EntryWrites(LedHome home) {
+        this.home = home;
+        this.indexes = home.state().indexes();
     }
 
-    /** Whether a change has no old row to be tested against, so that its entries are to be written at once. */
-    public boolean areDue(ChangeRecord change) {
-        return change.isFresh() && indexes.of(change.name()) != null;
+    /** Whether the item's layer has an index. */
+    public boolean areKept(ItemName item) {
+        return indexes.of(item) != null;
+    }
+
+    /**
+     * Whether a write is to ask for the item's fields before it is logged. A delete most likely removes an entry, and so spares a refusal.
+     * While a range of entries is out, any write may need it, and once logged would wait for it, however many pile up.
+     */
+    public boolean asksFirst(ItemName item, boolean deletes) {
+        return areKept(item) && (deletes || areStuck());
+    }
+
+    public boolean areStuck() {
+        return !underWay.isEmpty() && home.loop().nanos() - underWay.getFirst().sentNanos > STUCK_NANOS;
+    }
+
+    /** As {@link GroundCaller#check}, for the ranges that {@link #write} would need. */
+    public void check(ChangeRecord change, ByteString old, Consumer<@Nullable Failure> verdict) {
+        List<ChangeRecord> steps = new ArrayList<>();
+        addSteps(change, old.toByteArray(), steps, steps);
+        check(steps.iterator(), verdict);
+    }
+
+    private void check(Iterator<ChangeRecord> steps, Consumer<@Nullable Failure> verdict) {
+        if (!steps.hasNext()) {
+            verdict.accept(null);
+            return;
+        }
+        home.ground().check(steps.next().key(), null, refusal -> {
+            if (refusal == null) {
+                check(steps, verdict);
+            } else {
+                verdict.accept(refusal);
+            }
+        });
     }
 
     /** A step of this change, with the guard that it needs until its entries have been written. */
@@ -61,8 +94,8 @@ public final class EntryWrites {
         send(puts, done);
     }
 
-    public boolean isWriting(IndexEntries index) {
-        return underWay.contains(index.layer);
+    boolean isWriting(IndexEntries index) {
+        return underWay.stream().anyMatch(step -> step.name.layer().equals(index.layer));
     }
 
     private void addSteps(ChangeRecord change, byte[] old, List<ChangeRecord> puts, List<ChangeRecord> removals) {
@@ -77,7 +110,7 @@ public final class EntryWrites {
             long from = cellOf(index, before.get(index.index.getField()));
             long to = cellOf(index, after.get(index.index.getField()));
             if (to != from && to != NONE) {
-                puts.add(index.put(change.name(), to, change.version()));
+                puts.add(index.put(change.name(), to, change.version(), change.cell()));
             }
             if (to != from && from != NONE) {
                 removals.add(index.removal(change.name(), from, change.version()));
@@ -100,24 +133,37 @@ public final class EntryWrites {
             return;
         }
         int[] open = {steps.size()};
-        for (ChangeRecord step : steps) {
-            String layer = step.name().layer();
-            underWay.add(layer);
-            counters.count(Counters.Event.INDEX_ENTRIES_WRITTEN);
-            ground.send(step.key(), step, new GroundCaller.Sender() {
-                @Override
-                public boolean isWaiting() {
-                    return isCurrent.getAsBoolean();
-                }
-
-                @Override
-                public void stepped(StepReply.Result result, long floor) {
-                    underWay.remove(layer);
-                    if (--open[0] == 0) {
-                        done.run();
-                    }
+        for (ChangeRecord change : steps) {
+            Step step = new Step(change.name(), () -> {
+                if (--open[0] == 0) {
+                    done.run();
                 }
             });
+            underWay.add(step);
+            home.counters().count(Counters.Event.INDEX_ENTRIES_WRITTEN);
+            home.ground().send(change.key(), change, step);
+        }
+    }
+
+    private final class Step implements GroundCaller.Sender {
+        final ItemName name;
+        final Runnable done;
+        final long sentNanos = home.loop().nanos();
+
+        Step(ItemName name, Runnable done) {
+            this.name = name;
+            this.done = done;
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return home.isCurrent().getAsBoolean();
+        }
+
+        @Override
+        public void stepped(StepReply.Result result, long floor) {
+            underWay.remove(this);
+            done.run();
         }
     }
 }

@@ -1,29 +1,13 @@
 package dev.meander.server.home.index;
 
 import dev.meander.protocol.IndexEntries;
-import dev.meander.protocol.Loop;
-import dev.meander.server.base.Counters;
-import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.FieldIndexes;
-import dev.meander.server.home.state.HomeReads;
-import dev.meander.server.home.state.HomeState;
-import dev.meander.server.range.core.Replica;
 import dev.meander.wire.WireIndex;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /** What one leader of a home does for the indexes. */
 public final class HomeIndexes {
-    /** Its leader {@code isCurrent} until it has another, or another span. */
-    public record Home(
-            Loop loop,
-            Counters counters,
-            Replica replica,
-            HomeReads reads,
-            GroundCaller ground,
-            BooleanSupplier isCurrent) {}
-
     public enum Progress {
         DONE,
         BUSY,
@@ -33,16 +17,16 @@ public final class HomeIndexes {
     private static final long STUCK_NANOS = 2_000_000_000L;
 
     public final EntryWrites entries;
-    private final Home home;
+    private final LedHome home;
     private final FieldIndexes indexes;
 
     /** By the index's number. */
     private final Map<Long, IndexBuild> builds = new HashMap<>();
 
-    public HomeIndexes(Home home) {
+    public HomeIndexes(LedHome home) {
         this.home = home;
-        this.indexes = ((HomeState) home.replica.state()).indexes();
-        this.entries = new EntryWrites(home.ground, indexes, home.counters, home.isCurrent);
+        this.indexes = home.state().indexes();
+        this.entries = new EntryWrites(home);
     }
 
     /** Begins the home's part in the index's phase, unless it has. It never does a phase that is not the one in its own table. */

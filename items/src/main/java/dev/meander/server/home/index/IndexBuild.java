@@ -8,7 +8,6 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.server.home.link.Inspector;
 import dev.meander.server.home.state.HomeRow;
-import dev.meander.server.home.state.HomeState;
 import dev.meander.wire.Change;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.WireIndex;
@@ -28,7 +27,7 @@ final class IndexBuild {
     /** Of the home's table in one turn of the loop, however few of their rows are of the layer. */
     private static final int MAX_PAGES = 64;
 
-    private final HomeIndexes.Home home;
+    private final LedHome home;
     private final EntryWrites entries;
     private final IndexEntries index;
     private final List<byte[]> prefix;
@@ -44,7 +43,7 @@ final class IndexBuild {
     private long progressNanos;
     private boolean done;
 
-    IndexBuild(HomeIndexes.Home home, EntryWrites entries, IndexEntries index) {
+    IndexBuild(LedHome home, EntryWrites entries, IndexEntries index) {
         this.home = home;
         this.entries = entries;
         this.index = index;
@@ -63,12 +62,9 @@ final class IndexBuild {
     }
 
     private boolean isWanted() {
-        WireIndex now = home.isCurrent().getAsBoolean() ? state().indexes().numbered(index.index.getNumber()) : null;
+        WireIndex now =
+                home.isCurrent().getAsBoolean() ? home.state().indexes().numbered(index.index.getNumber()) : null;
         return now != null && now.getPhase() == WireIndex.Phase.BUILDING;
-    }
-
-    private HomeState state() {
-        return (HomeState) home.replica().state();
     }
 
     private void proceed() {
@@ -78,7 +74,7 @@ final class IndexBuild {
         Key end = home.replica().span().end();
         if (listed >= end.cell() || waiting.size() >= batch) {
             enterBatch();
-        } else if (state().resident()) {
+        } else if (home.state().resident()) {
             list(end, MAX_PAGES);
         } else {
             home.reads().search(home.replica(), new Key(listed, 0), HomeRow::exists, MOST_BATCH, upTo -> {
@@ -93,7 +89,7 @@ final class IndexBuild {
     private void list(Key upTo, int mostPages) {
         long from = listed;
         for (int pages = 0; listed < upTo.cell() && pages < mostPages; pages++) {
-            long next = state().table().list(listed, 0, prefix, (bytes, _) -> {
+            long next = home.state().table().list(listed, 0, prefix, (bytes, _) -> {
                 ItemName name = new ItemName(bytes);
                 if (name.homeKey().isBefore(upTo)) {
                     waiting.add(name);
@@ -112,7 +108,7 @@ final class IndexBuild {
         open = Math.min(batch, waiting.size());
         for (int left = open; left > 0; left--) {
             ItemName name = waiting.remove();
-            if (state().rows().knows(name)) {
+            if (home.state().rows().knows(name)) {
                 ask(name);
             } else {
                 home.reads().fetch(home.replica(), name, known -> {
@@ -127,8 +123,8 @@ final class IndexBuild {
     }
 
     private void ask(ItemName name) {
-        HomeRow row = state().table().get(name);
-        if (!state().isItem(name, row)) {
+        HomeRow row = home.state().table().get(name);
+        if (!home.state().isItem(name, row)) {
             entered();
             return;
         }
@@ -158,18 +154,21 @@ final class IndexBuild {
                 if (value == null) {
                     entered();
                 } else {
-                    enter(name, index.cellOf(value), row.version());
+                    enter(name, index.cellOf(value), row);
                 }
             }
         });
     }
 
     /** A drop does not wait for this put, so its erasure may have come first. */
-    private void enter(ItemName name, long cell, long version) {
+    private void enter(ItemName name, long cell, HomeRow row) {
+        long version = row.version();
         entries.send(
-                List.of(index.put(name, cell, version)),
+                List.of(index.put(name, cell, version, row.cell())),
                 () -> entries.send(
-                        state().isDropped(name, version) ? List.of(index.removal(name, cell, version + 1)) : List.of(),
+                        home.state().isDropped(name, version)
+                                ? List.of(index.removal(name, cell, version + 1))
+                                : List.of(),
                         this::entered));
     }
 

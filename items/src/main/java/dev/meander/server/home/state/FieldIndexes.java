@@ -40,14 +40,7 @@ public final class FieldIndexes {
     }
 
     public @Nullable WireIndex numbered(long number) {
-        return numbered(table, number);
-    }
-
-    public static @Nullable WireIndex numbered(IndexTable table, long number) {
-        return table.getIndexesList().stream()
-                .filter(index -> index.getNumber() == number)
-                .findAny()
-                .orElse(null);
+        return IndexEntries.numbered(table, number);
     }
 
     void apply(IndexUpdate update) {

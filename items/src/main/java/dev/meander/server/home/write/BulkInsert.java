@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * it meets a floor, is stuck or loses its leader, its changes are pending like any others, and each is finished by itself.
  */
 final class BulkInsert {
+    /** Its client then writes the items one by one, and each needs only its own ranges. */
+    private static final Failure ENTRIES_STUCK =
+            Wire.failure(Failure.Code.UNAVAILABLE, "a range of an index does not answer");
+
     final NewItems items;
 
     /** It is logged only for its receipt, which tells what an earlier try has done, or stops one that is yet to come. */
@@ -62,7 +66,7 @@ final class BulkInsert {
             open++;
             home.ground.check(items.groundKey(at), null, this::checked);
         }
-        checked(home.log.admit());
+        checked(home.indexes.entries.areStuck() ? ENTRIES_STUCK : home.log.admit());
         if (!ended && !proposed && items.request.getPatienceMs() > 0) {
             long waitNanos = arrivedNanos
                     + items.request.getPatienceMs() * 1_000_000L

@@ -11,6 +11,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.index.HomeIndexes;
+import dev.meander.server.home.index.LedHome;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
@@ -110,7 +111,7 @@ final class HomeLeader {
         this.shapes = new ShapeWrites(
                 ground, services.map(), tilings, this::isCurrent, confirmed -> leadership.confirm(confirmed, () -> {}));
         this.indexes = new HomeIndexes(
-                new HomeIndexes.Home(services.loop(), services.counters(), replica, reads, ground, this::isCurrent));
+                new LedHome(services.loop(), services.counters(), replica, reads, ground, this::isCurrent));
         this.log = new HomeLog(this, leadership);
         this.time = new ExpiryClock(this, uptimes, services.clusterTime());
     }

@@ -85,6 +85,9 @@ final class ItemWrite implements GroundCaller.Sender {
     /** So are its entries in the indexes of its layer. */
     private boolean entered;
 
+    /** The attributes of the item that the write replaces, if it has found them out. */
+    private @Nullable ByteString replaced;
+
     /** The request that waits to hear whether its ground can take it, or for room there, if any. */
     private @Nullable Request checking;
 
@@ -191,10 +194,12 @@ final class ItemWrite implements GroundCaller.Sender {
             home.replicas.beforeFlush(() -> home.whenShown(() -> tell(settled)));
             return;
         }
-        inspected = (needsInspection(write) || mayNameKeptVersion(write))
-                        && home.state().isItem(name, row)
-                ? row.version()
-                : 0;
+        boolean exists = home.state().isItem(name, row);
+        boolean asks = needsInspection(write)
+                || mayNameKeptVersion(write)
+                || home.indexes.entries.asksFirst(name, write.getDelete());
+        inspected = exists && asks ? row.version() : 0;
+        replaced = exists || isRepeat(write, row) ? null : ByteString.EMPTY;
         fresh = row.equals(HomeRow.ABSENT);
         if (inspected == 0 && !ShapeWrites.hasZones(write) && isRepeat(write, row)) {
             log(ByteString.EMPTY);
@@ -240,7 +245,9 @@ final class ItemWrite implements GroundCaller.Sender {
                 .setCell(origin)
                 .setVersion(inspected)
                 .setCheck(write.getWhere())
-                .setShowAttributes(!write.getPatch().getAdd().isEmpty() || mayNameKeptVersion(write))
+                .setShowAttributes(!write.getPatch().getAdd().isEmpty()
+                        || mayNameKeptVersion(write)
+                        || home.indexes.entries.areKept(name))
                 .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
                 .build();
         home.ground.inspect(inspection.key, ChangeRecord.of(step), inspection);
@@ -287,7 +294,17 @@ final class ItemWrite implements GroundCaller.Sender {
             rewrite(ruledOut.build());
         }
         record = WriteRecord.of(write(), name, cell, inspected);
-        home.log.add(this);
+        if (unmet || replaced == null || !home.indexes.entries.areKept(name)) {
+            home.log.add(this);
+            return;
+        }
+        checking = request;
+        int earlier = handedBack;
+        home.indexes.entries.check(record.change(), replaced, refusal -> {
+            if (handedBack == earlier) {
+                goOn(refusal, () -> home.log.add(this));
+            }
+        });
     }
 
     private void rewrite(Write write) {
@@ -459,8 +476,9 @@ final class ItemWrite implements GroundCaller.Sender {
         waitingNanos = home.services.loop().nanos();
         spread = false;
         entered = false;
-        if (home.indexes.entries.areDue(logged.change)) {
-            differs(ByteString.EMPTY);
+        ByteString old = logged.change.isFresh() ? ByteString.EMPTY : replaced;
+        if (old != null && home.indexes.entries.areKept(name)) {
+            differs(old);
         } else {
             proceed();
         }
@@ -658,6 +676,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
         @Override
         public void shown(ByteString attributes) {
+            replaced = attributes;
             answered(StepReply.Result.DONE, attributes);
         }
 

@@ -8,16 +8,18 @@ import dev.meander.wire.IndexTable;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.WireIndex;
 import dev.meander.wire.WireIndex.Phase;
-import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** A recovery changes items without their entries, and lost ground may have held entries. So no index by field outlasts it. */
 record IndexRenewal(Session session) {
+    private static final List<Span> KEYS = List.of(IndexEntries.AREA, Span.HOMES);
+
     /** Outdoes whatever the home that decides on indexes may log meanwhile, or has logged and lost. */
     private static final long REVISION_LEAP = 1 << 24;
 
-    /** Before any item is mended: no home lets a lookup use an index. */
+    /** Before any item is mended: no range serves an index. */
     CompletableFuture<Void> suspend() {
         return replaceEach((index, table) -> table.addIndexes(index.toBuilder().setPhase(Phase.SUSPENDED)));
     }
@@ -30,12 +32,11 @@ record IndexRenewal(Session session) {
     }
 
     private CompletableFuture<Void> replaceEach(BiConsumer<WireIndex, IndexTable.Builder> replace) {
-        RangeMetas homes = new RangeMetas();
-        return homes.ask(session, Span.HOMES).thenCompose(_ -> {
-            IndexTable latest = homes.in(Span.HOMES).stream()
-                    .map(home -> home.getMeta().getIndexes())
-                    .max(Comparator.comparingLong(IndexTable::getRevision))
-                    .orElseThrow();
+        RangeMetas ranges = new RangeMetas();
+        return session.each(KEYS, keys -> ranges.ask(session, keys)).thenCompose(_ -> {
+            IndexTable latest = ranges.in(Span.ALL).stream()
+                    .map(range -> range.getMeta().getIndexes())
+                    .reduce(IndexTable.getDefaultInstance(), IndexEntries::later);
             if (latest.getRevision() == 0) {
                 return completedFuture(null);
             }
@@ -48,7 +49,10 @@ record IndexRenewal(Session session) {
                     table.addIndexes(index);
                 }
             }
-            return session.toEachLeader(Span.HOMES, RecoveryRequest.newBuilder().setIndexes(table));
+            return session.each(
+                    KEYS,
+                    keys -> session.toEachLeader(
+                            keys, RecoveryRequest.newBuilder().setIndexes(table)));
         });
     }
 }

@@ -114,7 +114,7 @@ public final class PairGate implements CommitGate {
     }
 
     private static boolean isWrite(Command command) {
-        return command.hasSteps() || command.hasDrop();
+        return command.hasSteps() || command.hasDrop() || command.hasIndexes();
     }
 
     private boolean isPairRecorded(long index) {

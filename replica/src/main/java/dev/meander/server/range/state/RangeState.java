@@ -2,6 +2,7 @@ package dev.meander.server.range.state;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.server.range.history.RangeHistory;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
@@ -102,7 +103,16 @@ public interface RangeState {
                 .addAllErased(right.getErasedList())
                 .setErasedDrop(Math.max(left.getErasedDrop(), right.getErasedDrop()))
                 .mergeFrom(mergedShapes(left, right))
+                .mergeFrom(mergedIndexes(left, right))
                 .build();
+    }
+
+    private static RangeMeta mergedIndexes(RangeMeta left, RangeMeta right) {
+        return left.hasIndexes() || right.hasIndexes()
+                ? RangeMeta.newBuilder()
+                        .setIndexes(IndexEntries.later(left.getIndexes(), right.getIndexes()))
+                        .build()
+                : RangeMeta.getDefaultInstance();
     }
 
     private static RangeMeta mergedShapes(RangeMeta lower, RangeMeta higher) {
