@@ -34,7 +34,7 @@ That is one run of each, in one turn. The four bold figures were timed again, in
 
 **So gets through a gateway, and Redis's smallest searches, were slower than in 0.6.0 in three pairs of four.** A further pair was counted by thread. An HTTP get took 105 µs in the gateway, 59 in query threads and 88 on the loops, against 101, 58 and 87.
 The servers' threads that [gather huge pages](huge-pages.md) added 12, since the data had just been loaded, and the earlier pair's build had none. In a last pair a get took 177 against 0.6.0's 181. Redis's nearest 10 took 120 against 133 in the one, and 82 against 69 in the other.
-So the huge pages explain some of the gap. The rest may be the busy machine, and is still to be timed on a quiet one.
+So the huge pages explain some of the gap. The rest was the busy machine: [in short turns](read-path.md#against-060), none of the four is slower.
 
 ## The worst gap: polygons
 
