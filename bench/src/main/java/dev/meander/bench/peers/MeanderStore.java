@@ -11,6 +11,8 @@ import dev.meander.launch.LocalCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 
 /** Three servers with their defaults, through one Java client. */
 final class MeanderStore implements MixStore {
@@ -26,7 +28,9 @@ final class MeanderStore implements MixStore {
 
     @Override
     public CompletableFuture<Found> ask(Query query) {
-        return client.async().search(query.search()).thenApply(answer -> new Found(answer.size(), answer::items));
+        // As for the peers, a large answer is decoded on another thread than the one that reads the sockets.
+        Executor decoder = query.layer() == null ? ForkJoinPool.commonPool() : Runnable::run;
+        return client.async().search(query.search()).thenApplyAsync(answer -> Found.of(answer.items()), decoder);
     }
 
     @Override
