@@ -4,6 +4,7 @@ import dev.meander.bench.traffic.Operation.Query;
 import dev.meander.bench.world.Shard;
 import dev.meander.bench.world.Stock;
 import dev.meander.bench.world.World;
+import dev.meander.client.Answer;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
@@ -27,10 +28,10 @@ final class MeanderStore implements MixStore {
     }
 
     @Override
-    public CompletableFuture<Found> ask(Query query) {
+    public CompletableFuture<List<Item>> ask(Query query) {
         // As for the peers, a large answer is decoded on another thread than the one that reads the sockets.
         Executor decoder = query.layer() == null ? ForkJoinPool.commonPool() : Runnable::run;
-        return client.async().search(query.search()).thenApplyAsync(answer -> Found.of(answer.items()), decoder);
+        return client.async().search(query.search()).thenApplyAsync(Answer::items, decoder);
     }
 
     @Override

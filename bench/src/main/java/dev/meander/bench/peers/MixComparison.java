@@ -75,6 +75,8 @@ final class MixComparison {
         row.put("checked", runs.stream().mapToInt(Figures::checked).sum());
         row.put("wrong", wrong.size());
         rows.add(row);
+        // The next store may not start.
+        progress.accept(row.toString());
         return wrong;
     }
 

@@ -54,7 +54,7 @@ final class MixRun {
             int checked,
             List<String> wrong) {}
 
-    private record Sample(Query query, long beganNanos, long endedNanos, MixStore.Found found) {}
+    private record Sample(Query query, long beganNanos, long endedNanos, List<Item> found) {}
 
     private final MixStore store;
     private final World world;
@@ -124,7 +124,7 @@ final class MixRun {
     /** With a tolerance, an answer is held only to the ground that lies so far inside its edge. */
     private Optional<String> judge(Sample sample, History history) {
         Query query = sample.query;
-        List<Item> items = sample.found.items().get();
+        List<Item> items = sample.found;
         if (store.toleranceMeters() > 0) {
             boolean full = query.limit() > 0 && items.size() == query.limit();
             double edge = (full ? Application.meters(query, items.getLast()) : query.radiusMeters())

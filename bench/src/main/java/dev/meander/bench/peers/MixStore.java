@@ -5,7 +5,6 @@ import dev.meander.client.Item;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running system that holds three synced copies of a world, for the peak mix. No call blocks. */
@@ -23,14 +22,7 @@ interface MixStore {
         }
     }
 
-    /** An answer that has been received whole. Only those that are checked need to be decoded. */
-    record Found(int size, Supplier<List<Item>> items) {
-        static Found of(List<Item> items) {
-            return new Found(items.size(), () -> items);
-        }
-    }
-
-    CompletableFuture<Found> ask(Query query);
+    CompletableFuture<List<Item>> ask(Query query);
 
     /** Writes of one item apply in the order of the calls. It completes once any copy would show the write. */
     CompletableFuture<?> write(Put put);

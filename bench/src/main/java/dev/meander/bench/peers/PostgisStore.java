@@ -55,7 +55,7 @@ final class PostgisStore implements MixStore {
     private final Programs programs;
     private final List<Position> cities;
     private final List<Postgres> servers = new ArrayList<>();
-    private final CallQueue<Query, Found> searches = new CallQueue<>();
+    private final CallQueue<Query, List<Item>> searches = new CallQueue<>();
     private final List<CallQueue<Put, Put>> writers = new ArrayList<>();
 
     PostgisStore(Programs programs, Path bin, int readers, World world) throws IOException, SQLException {
@@ -126,7 +126,7 @@ final class PostgisStore implements MixStore {
     }
 
     /** The driver keeps prepared statements by their text. As a sub-select, the centre is made once and not for every row. */
-    private Found search(Connection connection, Query query) throws SQLException {
+    private List<Item> search(Connection connection, Query query) throws SQLException {
         Point at = project(query.centre().lat(), query.centre().lon());
         String where = query.limit() > 0
                 ? " ORDER BY g <-> (SELECT ST_MakePoint(?, ?)) LIMIT ?"
@@ -148,7 +148,7 @@ final class PostgisStore implements MixStore {
                 }
             }
         }
-        return Found.of(Application.finish(query, query.radiusMeters(), items));
+        return Application.finish(query, query.radiusMeters(), items);
     }
 
     /** Stereographically, around the first city that is near. */
@@ -169,7 +169,7 @@ final class PostgisStore implements MixStore {
     }
 
     @Override
-    public CompletableFuture<Found> ask(Query query) {
+    public CompletableFuture<List<Item>> ask(Query query) {
         return searches.call(query);
     }
 

@@ -128,11 +128,11 @@ final class RedisStore implements MixStore {
     }
 
     @Override
-    public CompletableFuture<Found> ask(Query query) {
+    public CompletableFuture<List<Item>> ask(Query query) {
         return search(query, density.firstRadius(query));
     }
 
-    private CompletableFuture<Found> search(Query query, double radius) {
+    private CompletableFuture<List<Item>> search(Query query, double radius) {
         List<Square> squares = squaresWithin(query, radius);
         List<CompletableFuture<Object>> replies =
                 squares.stream().map(square -> search(square, query, radius)).toList();
@@ -141,7 +141,7 @@ final class RedisStore implements MixStore {
                         _ -> {
                             List<Item> answer = Application.finish(query, radius, decode(squares, replies));
                             return radius >= query.radiusMeters() || answer.size() >= query.limit()
-                                    ? completedFuture(Found.of(answer))
+                                    ? completedFuture(answer)
                                     : search(query, Math.min(query.radiusMeters(), 1.6 * radius));
                         },
                         query.layer() == null ? decoders : Runnable::run);
