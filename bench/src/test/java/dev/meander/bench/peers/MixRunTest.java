@@ -32,11 +32,11 @@ class MixRunTest {
         }
 
         @Override
-        public CompletableFuture<Found> ask(Query query) {
+        public CompletableFuture<List<Item>> ask(Query query) {
             List<Item> ofLayer = items.values().stream()
                     .filter(item -> query.covers(item.layer()))
                     .toList();
-            return completedFuture(Found.of(Application.finish(query, query.radiusMeters(), ofLayer)));
+            return completedFuture(Application.finish(query, query.radiusMeters(), ofLayer));
         }
 
         @Override
