@@ -110,3 +110,8 @@ from memory whole. With UUIDs, rows are smaller than they were.
 
 A search of 110 items took 160 µs in gateway and servers with 128 callers, on a machine whose other cores were all busy. **The aim of 65 is missed.** Of the gateway's time, a third is the text, a third the kernel, and the rest HTTP and the client.
 The text already comes straight from the rows. Its three doubles are a tenth of the gateway's time, so no way of printing them could meet the aim.
+
+| ns, the best of 12,000 rounds in each of two runs | Before | After | |
+|---|---|---|---|
+| A coordinate of up to eight decimals, in one step | 19.5, 19.7 | 9.6, 9.4 | Kept. Other doubles take 0.5 ns more. |
+| A plain value of 125 bytes, tested and copied in one loop | 28, 29 | 34, 33 | Reverted |

@@ -14,7 +14,7 @@ final class Strings {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH = 0x0101010101010101L;
     private static final long HIGH_BITS = EACH << 7;
-    private static final int BLOCK_BYTES = 2 * Long.BYTES;
+    private static final int BLOCK_BYTES = 4 * Long.BYTES;
     private static final int LONGEST_ESCAPE = 6;
 
     private Strings() {}
@@ -31,7 +31,8 @@ final class Strings {
         int end = start + length;
         boolean validated = false;
         to[size++] = '"';
-        int ascii = copyPlain(from, start, end, to, size);
+        int ascii = plainBlocks(from, start, end);
+        System.arraycopy(from, start, to, size, ascii);
         size += ascii;
         for (int at = start + ascii; at < end; ) {
             if (at + Long.BYTES <= from.length) {
@@ -67,31 +68,20 @@ final class Strings {
         return true;
     }
 
-    /**
-     * Copies whole blocks from the start while they are ASCII and need no escape, and returns how many bytes that was. A block takes one
-     * branch. The last one overlaps the one before it, so that plain text needs nothing more.
-     */
-    private static int copyPlain(byte[] from, int start, int end, byte[] to, int offset) {
-        int length = end - start;
-        int done = 0;
-        while (done < length && length >= BLOCK_BYTES) {
-            int at = Math.min(done, length - BLOCK_BYTES);
-            long special = copyWord(from, start + at, to, offset + at)
-                    | copyWord(from, start + at + Long.BYTES, to, offset + at + Long.BYTES);
+    /** How many bytes, in whole blocks from the start, are ASCII and need no escape. A block takes one branch. */
+    private static int plainBlocks(byte[] from, int start, int end) {
+        int at = start;
+        for (; end - at >= BLOCK_BYTES; at += BLOCK_BYTES) {
+            long special = 0;
+            for (int i = 0; i < BLOCK_BYTES; i += Long.BYTES) {
+                long word = (long) WORD.get(from, at + i);
+                special |= escapes(word) | (word & HIGH_BITS);
+            }
             if (special != 0) {
                 break;
             }
-            done = at + BLOCK_BYTES;
         }
-        return done;
-    }
-
-    /** Zero if all its bytes are plain. */
-    private static long copyWord(byte[] from, int at, byte[] to, int offset) {
-        long word = (long) WORD.get(from, at);
-        WORD.set(to, offset, word);
-        // Any borrow comes from a byte that is not plain itself.
-        return (word | (word - ' ' * EACH) | ((word ^ '"' * EACH) - EACH) | ((word ^ '\\' * EACH) - EACH)) & HIGH_BITS;
+        return at - start;
     }
 
     /** Zero if no byte needs an escape. Otherwise the lowest set bit is in the first byte that does. */
