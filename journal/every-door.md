@@ -76,5 +76,5 @@ one piece, a Redis reply is written in one, and `POST /v1/reads` does not use th
 `bench peers --mix` sets Meander against sharded Valkey and replicated PostGIS. An earlier driver for this hung in six runs of seven on Valkey 9.1, and the new one hung once too, while loading. Both sent `WAIT` and `WAITAOF` at the end of a large pipeline.
 Valkey [never runs a command](https://github.com/valkey-io/valkey/pull/4531) that it had read only in part when the one before it blocked. `WAITAOF` is now sent by itself, and the same load then went through. That is one run, so it fits the cause and does not prove it.
 
-On busy cores the ceilings moved eightfold between runs. [Performance](../docs/performance.md#against-valkey) has a run on a quiet machine. That machine lacked PostGIS, and the command then ended without its table, so each row is now printed as it is found.
+On busy cores the ceilings moved eightfold between runs. [Performance](../docs/performance.md#against-valkey-and-postgis) has a run on a quiet machine. That machine lacked PostGIS, and the command then ended without its table, so each row is now printed as it is found.
 Until that run, only the peers' answers had been decoded within the timed call, which flattered us.
