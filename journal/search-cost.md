@@ -67,7 +67,7 @@ the system changed in between. So these show where we stand, and not what was ga
 For 10 results the index alone takes 3.5 µs. The rest is the request, in which only the kernel has over a tenth. For 1,000, the aim is about the roofline: reading 190 KB from
 memory takes one core 37 µs, the second copy and checksum 10, and the kernel about as much as both. Unpacking UUIDs is 3% of the query threads in these trials.
 
-**Those ratios did not hold.** One run of a later build on the busy machine gave 0.9, 4.5 and 6.5. On 32 idle cores, [three runs of 9f5f40d0](../docs/performance.md#against-valkey) in turns with 0.4.0 had
+**Those ratios did not hold.** One run of a later build on the busy machine gave 0.9, 4.5 and 6.5. On 32 idle cores, [three runs of 9f5f40d0](../docs/performance.md#against-valkey-and-postgis) in turns with 0.4.0 had
 medians of 0.6, 3.0 and 5.2, against 0.9, 3.4 and 4.9. The loss for 10 results was not profiled. It may be [the price of waking more threads](read-latency.md#the-price). The other figures of those runs:
 
 | | Results | 0.4.0 | 9f5f40d0 |
