@@ -18,14 +18,4 @@ class PeakScenarioTest {
 
         assertThat(peak.play("cut").stream().mapToLong(Phase::failed).sum()).isLessThan(20);
     }
-
-    /** Their servers see no queue, and would go on inviting more. */
-    @Test
-    void clientsThatFillTheirOwnNetworkAreSoonServedAgain() {
-        List<Phase> phases = new Peak(1, 24, 3, 25).play("past");
-
-        assertThat(phases.getLast().failed()).isZero();
-        assertThat(OpenLoad.Second.sum(phases.getLast().seconds()).searches().goodMillis.getValueAtPercentile(99))
-                .isLessThan(2000);
-    }
 }

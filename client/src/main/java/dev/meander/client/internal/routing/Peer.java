@@ -24,11 +24,6 @@ public final class Peer {
     /** After a pause of all, the first server to answer is about so far ahead of the last. */
     static final long PROMPT_NANOS = 500_000_000;
 
-    /** The wait in the network from which windows narrow. It is well under the silence that makes a server look stalled. */
-    private static final double NETWORK_TARGET_NANOS = 80_000_000;
-
-    private static final long PONG_VALID_NANOS = 1_000_000_000;
-
     private static final int FIRST_READS = 8;
 
     /** Enough to keep a thread busy over a round trip of 20 ms. */
@@ -87,10 +82,6 @@ public final class Peer {
 
     /** When it last ended a stall, or said that requests had waited too long. */
     long lateNanos = NEVER;
-
-    private long quickestPingNanos = Long.MAX_VALUE;
-    private long lastPingNanos;
-    private long pongNanos = NEVER;
 
     private long latencyNanos;
     private long observedNanos = NEVER;
@@ -191,21 +182,6 @@ public final class Peer {
     /** About what its version clock will show when a request comes that is sent now. */
     public long clockAtArrival(long now) {
         return (now + latencyNanos) / 1000 + clockAheadMicros;
-    }
-
-    void pinged(long tookNanos, long now) {
-        quickestPingNanos = Math.min(quickestPingNanos, tookNanos);
-        lastPingNanos = tookNanos;
-        pongNanos = now;
-    }
-
-    /**
-     * The most {@linkplain Window ease} that the network leaves a reply which has taken so long. A full network queues where no
-     * server can see it. A ping waits for nothing else, and a quick reply shows that the queue has gone since.
-     */
-    public double networkEase(long tookNanos, long now) {
-        long queuedNanos = Math.min(tookNanos, lastPingNanos) - quickestPingNanos;
-        return now - pongNanos > PONG_VALID_NANOS ? 1 : Math.max(-1, 1 - queuedNanos / NETWORK_TARGET_NANOS);
     }
 
     /** How long a read sent now should be expected to take. */

@@ -161,9 +161,8 @@ public final class Peers {
             if (ease < 0) {
                 late(peer, now);
             }
-            answered(peer, peer.reads, ease, sent, now);
+            answered(peer.reads, ease, sent, now);
         } else {
-            peer.pinged(now - sent, now);
             endedRead(peer, sent, false, true, now);
         }
     }
@@ -193,8 +192,6 @@ public final class Peers {
         endedRead(peer, sent, reply.hasQueryReply() || reply.hasFetchReply(), timed && isSmallAnswer(reply), now);
         if (!ping) {
             ended(peer, peer.reads, reply, sent, now);
-        } else if (reply.hasPing()) {
-            peer.pinged(now - sent, now);
         }
     }
 
@@ -229,14 +226,14 @@ public final class Peers {
             window.refused(1, sentNanos, now);
             backlog.replied(window, now);
         } else {
-            answered(peer, window, Math.min(isUseful(reply) ? 1 : 0, Window.easeOf(reply)), sentNanos, now);
+            answered(window, Math.min(isUseful(reply) ? 1 : 0, Window.easeOf(reply)), sentNanos, now);
         }
     }
 
     /** For a reply in any encoding that is no refusal. */
-    private void answered(Peer peer, Window window, double ease, long sentNanos, long now) {
+    private void answered(Window window, double ease, long sentNanos, long now) {
         window.ended(1, sentNanos);
-        window.answered(1, Math.min(ease, peer.networkEase(now - sentNanos, now)), sentNanos, now);
+        window.answered(1, ease, sentNanos, now);
         backlog.replied(window, now);
     }
 

@@ -18,8 +18,7 @@
  *   <li>Only a useful reply widens a window. A replica without a lease replies at once, and would otherwise earn more
  *       requests the less it can answer.
  *   <li>A window follows the wait that the server reports, not the round trip. A far server, a cold disk or a large
- *       answer would otherwise close it for good. Only a ping's round trip counts, by how much it exceeds the least. A
- *       client would otherwise fill its own network until all servers seem dead.
+ *       answer would otherwise close it for good.
  *   <li>A window below 1 is a pace. With a floor of one request, a thousand clients would still queue a thousand.
  *   <li>An attempt that takes long while its server is in time stops counting. Otherwise one range that waits for a
  *       leader would fill the window of its server's other ranges.
