@@ -47,8 +47,6 @@ public final class LeaderSearch {
             if (peer.isDown(now)) {
                 peers.probe(peer);
                 disputed |= !tried.contains(peer) && mayOnlyBeLate(peer, now);
-            } else if (!leads && peer.isResting(now)) {
-                disputed |= !tried.contains(peer);
             } else if (!tried.contains(peer) && (leads || next == null)) {
                 next = peer;
             }
@@ -75,7 +73,6 @@ public final class LeaderSearch {
         if (peer.server.getId() == route.hint().getLeader()) {
             term = Math.max(term, route.hint().getTerm());
         }
-        peer.refused(peers.nanos());
         if (!tried.contains(peer)) {
             tried.add(peer);
         }

@@ -24,12 +24,6 @@ public final class Peer {
     /** After a pause of all, the first server to answer is about so far ahead of the last. */
     static final long PROMPT_NANOS = 500_000_000;
 
-    private static final long LATE_NANOS = 50_000_000;
-    private static final int REST_ROUND_TRIPS = 8;
-
-    /** Well under the time after which a range counts as out. */
-    private static final long MAX_REST_NANOS = 2_000_000_000;
-
     private static final int FIRST_READS = 8;
 
     /** Enough to keep a thread busy over a round trip of 20 ms. */
@@ -86,13 +80,9 @@ public final class Peer {
     /** It is to be pinged in this pass, so a read for it would cost no write either. */
     boolean witnessing;
 
-    /** It is late, and owes its word as a witness. Another ping would show nothing more. */
-    boolean awaitsPong;
-
     /** When it last ended a stall, or said that requests had waited too long. */
     long lateNanos = NEVER;
 
-    private long refusedNanos = NEVER;
     private long latencyNanos;
     private long observedNanos = NEVER;
     private int load;
@@ -158,19 +148,6 @@ public final class Peer {
     /** Whether it has been neither stalled nor busy lately. Another's silence says nothing against that one unless so. */
     boolean isPrompt(long now) {
         return now - lateNanos > PROMPT_NANOS && !isStalled(now);
-    }
-
-    /** It has replied, and done nothing of what it was asked. */
-    public void refused(long now) {
-        refusedNanos = now;
-    }
-
-    /**
-     * Whether it is late and has just refused a call, so that no other should be tried again there yet. Its ranges may be waiting for
-     * nothing but its packets, among which the retries would queue.
-     */
-    public boolean isResting(long now) {
-        return latencyNanos > LATE_NANOS && now - refusedNanos < Math.min(MAX_REST_NANOS, REST_ROUND_TRIPS * latencyNanos);
     }
 
     /** Whether it has just shown that it is alive. */

@@ -304,7 +304,7 @@ public final class Peers {
     /** Pings the server, unless a ping is under way or one was sent just now. */
     public void probe(Peer peer) {
         long now = loop.nanos();
-        if (!peer.awaitsPong && peer.detector.startsPing(peer.expectedNanos(now), now, extras)) {
+        if (peer.detector.startsPing(peer.expectedNanos(now), now, extras)) {
             ping(peer, reply -> peer.detector.pingEnded());
         }
         if (peer.callDetector.isDown(now)) {
@@ -444,10 +444,6 @@ public final class Peers {
     private void late(Peer peer, long now) {
         peer.lateNanos = now;
         extras.late(now);
-    }
-
-    long nanos() {
-        return loop.nanos();
     }
 
     /** The time by which items expire, as the last reply to a read told it. */
