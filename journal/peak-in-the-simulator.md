@@ -93,10 +93,34 @@ The last two gained nothing that five seeds can show, and were reverted. The 565
 | It starts, cold | 25 | 1; 12 | In second 0; 10 | 31 | 707 |
 | Held steps to 1.5, 2, 2.5 and 3 times the peak | 5 each | 0 | | 18 to 22 | 214 to 250 |
 
-The later build had the outlines of the next section, and not D. The failures that we looked at were all in ranges with a starved server.
+The later build had the [outlines](#gossip-of-the-map), and not D. The failures that we looked at were all in ranges with a starved server.
 
 With 2,700 clients, before the rules and with dearer gossip about servers, a zone's restart failed 13,147 calls and the pause still failed 50 a second after 12 s. With A and B the cut failed 6,137, and the cold start failed calls
 for 39 s. Those clients went without routes for most of that time, and we did not find out why.
+
+## A client's own network
+
+Past capacity, at eight times the peak on 96 servers, the clients' tunnels filled before the servers did. No server reported a wait, so the windows stayed open, and each client's queue grew to 4 s. All servers then seemed dead.
+Goodput was 3.2 times the peak, and calls failed for 7 s afterwards. The real load machines had [given first](full-size-run.md#54-load-machines-were-too-few) too. We did not run this scene at 400.
+
+We let a ping's round trip, beyond the least seen, narrow the windows from 80 ms on. 24 servers and three clients, with 7,296 calls a second for 8 s and then 912. One seed.
+
+| | Failed in the overload | Failed after it | Search p99 after it, ms |
+|---|---|---|---|
+| As it is | 10,437 | 41 | 7,135 |
+| With pings | 392 | 0 | 186 |
+
+**It was reverted all the same.** A ping cannot tell whose queue it has met. `RoutingTest` delays every reply by up to 4 s, whatever the load, and all its calls are answered. With pings the windows closed, and calls failed.
+A starved host or a longer route would do the same. The next try should narrow only while no server's ping is prompt, and widen again if that has not shortened the round trips.
+
+## A lead that bounced
+
+A leader that reaches too few recorders hands over. If the planner was moving its successor off the range, that had to hand over too, and chose the old leader again, eight times a second. A replica now declines a lead that it would only hand back.
+
+## Repair
+
+24 real servers lost a machine with two of them, and so 560 replicas. Seven servers sent 413 copies in the first 68 s, which is about 14 MB a second each, of the 64 that they may. Each had two copies under way, and each copy one piece of 256 KB.
+So round trips, disks and the checkpoint that ends a copy set the pace. A server now sends four at once and receives six, pieces grow to 1 MB over a round trip of 8 ms, and the planner starts twice as many.
 
 ## 1,000 servers
 

@@ -62,4 +62,4 @@ A zone was then cut off for 20 s and back for 20 s, with all servers slowed thro
 ## A return when a zone goes
 
 A server that is aside when a zone is cut off stays there, and its ranges have one reader. 0634a785 brought it back as soon as a quarter of its fellow replicas were silent, and was reverted. Among three servers it came back anyway. Among 18, slowed eight times, it came and went
-by turns, and as many calls failed, about 300 a second: with the zone away, every write needs it. So rule 1 does not always hold a server back while a zone is away. We did not find out why.
+by turns, and as many calls failed, about 300 a second: with the zone away, every write needs it. So rule 1 does not always hold a server back while a zone is away. [Later](peak-in-the-simulator.md#why-calls-failed-after-a-zones-cut) we found why.

@@ -3,6 +3,7 @@ package dev.meander.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.Peak.Phase;
+import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,5 +18,16 @@ class PeakScenarioTest {
         }
 
         assertThat(peak.play("cut").stream().mapToLong(Phase::failed).sum()).isLessThan(20);
+    }
+
+    /** Their servers see no queue, and go on inviting more. */
+    @Test
+    void clientsThatFillTheirOwnNetworkAreSoonServedAgain() {
+        List<Phase> phases = new Peak(1, 24, 3, 25).play("past");
+
+        long millis = OpenLoad.Second.sum(phases.getLast().seconds()).searches().goodMillis.getValueAtPercentile(99);
+        KnownIssue.shows(
+                "p99 after the overload",
+                () -> assertThat(millis).as("p99 after the overload").isLessThan(2000));
     }
 }
