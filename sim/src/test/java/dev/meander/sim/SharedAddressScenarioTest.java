@@ -21,7 +21,7 @@ class SharedAddressScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void theSilentNodeBreaksNoCopyToTheOther(long seed) {
-        Settings settings = new Settings(Map.of("repair.after-ms", "600000", "snapshot.chunk-bytes", "200"));
+        Settings settings = new Settings(Map.of("repair.after-ms", "600000", "snapshot.chunk-bytes", "64"));
         Stage stage = new Stage(seed, 4, settings, machine -> machine.setZone(machine.toString()));
         List<Machine> all = stage.cluster.machines;
         Machine remounted = all.get(3);
