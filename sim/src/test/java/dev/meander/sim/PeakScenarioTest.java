@@ -25,7 +25,10 @@ class PeakScenarioTest {
     void clientsThatFillTheirOwnNetworkAreSoonServedAgain() {
         List<Phase> phases = new Peak(1, 24, 3, 25).play("past");
 
-        long millis = OpenLoad.Second.sum(phases.getLast().seconds()).searches().goodMillis.getValueAtPercentile(99);
+        long millis = OpenLoad.Second.sum(phases.getLast().seconds())
+                .searches()
+                .goodMillis
+                .getValueAtPercentile(99);
         KnownIssue.shows(
                 "p99 after the overload",
                 () -> assertThat(millis).as("p99 after the overload").isLessThan(2000));
