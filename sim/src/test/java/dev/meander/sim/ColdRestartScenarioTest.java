@@ -18,7 +18,8 @@ class ColdRestartScenarioTest {
         SlowedCluster slowed = restarted();
         slowed.runAsSlowed(7);
         assertThat(slowed.cluster.machines)
-                .allMatch(machine -> !machine.node().isLoading() && machine.host().hasCaughtUp());
+                .allMatch(
+                        machine -> !machine.node().isLoading() && machine.host().hasCaughtUp());
     }
 
     @Test
@@ -26,7 +27,8 @@ class ColdRestartScenarioTest {
         SlowedCluster slowed = restarted();
         slowed.runAsSlowed(10);
         int failed = slowed.runAsSlowed(3);
-        KnownIssue.shows("failed calls", () -> assertThat(failed).as("failed calls").isZero());
+        KnownIssue.shows(
+                "failed calls", () -> assertThat(failed).as("failed calls").isZero());
     }
 
     private static SlowedCluster restarted() {
