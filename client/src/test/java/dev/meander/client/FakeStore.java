@@ -9,6 +9,7 @@ import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -197,7 +198,9 @@ final class FakeStore {
     QueryReply.Builder query(QueryRequest request, SpanSet answered) {
         WireBox box = request.getBox();
         Circle circle = new Circle(request.getLat(), request.getLon(), request.getRadiusM());
-        Area area = request.hasBox() ? new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast()) : circle;
+        Area area = request.hasCorridor()
+                ? Corridor.decode(request.getCorridor().asReadOnlyByteBuffer())
+                : request.hasBox() ? new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast()) : circle;
         List<Found> found = new ArrayList<>();
         for (Span span : answered.spans()) {
             ground.subMap(span.start(), span.end()).forEach((key, item) -> {

@@ -20,6 +20,8 @@ final class VirtualLoop implements Loop {
     /** A measure of work that is the same on every machine. */
     long clockReads;
 
+    long tasksRun;
+
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
     private final RandomGenerator random;
@@ -83,6 +85,7 @@ final class VirtualLoop implements Loop {
                 throw new AssertionError("the call never ended");
             }
             now = Math.max(now, task.at);
+            tasksRun++;
             try {
                 task.body.run();
             } catch (OutOfMemoryError | LinkageError e) {

@@ -84,6 +84,10 @@ public final class Corridor implements Area {
         return encoded;
     }
 
+    public int edges() {
+        return encoded.length / VERTEX_BYTES - 1;
+    }
+
     public Position start() {
         return start;
     }

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 public abstract class DistinctRows implements Results {
     /** About a tenth of a millisecond. */
     private static final int SLICE_ROWS = 1024;
-    /** With so many replies waiting, no more are asked for. */
-    private static final int MAX_BACKLOG = 4;
 
     private final Scope scope;
     private final Area area;

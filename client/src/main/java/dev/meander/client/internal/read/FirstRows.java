@@ -3,6 +3,7 @@ package dev.meander.client.internal.read;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Key;
 import dev.meander.geo.Vicinity;
 import dev.meander.protocol.Bookmark;
@@ -26,6 +27,7 @@ final class FirstRows implements Results {
     private final boolean serversCut;
 
     private final @Nullable Bookmark after;
+    private final @Nullable RouteRows route;
     private final Vicinity widest;
     private Vicinity area;
     private Key end = Key.FIRST_HOME;
@@ -50,6 +52,8 @@ final class FirstRows implements Results {
         this.scope = scope;
         this.search = search;
         this.after = search.criteria.after();
+        Corridor corridor = search.corridor();
+        this.route = corridor == null ? null : new RouteRows(scope, search, corridor);
         this.widest = search.vicinity();
         this.area = widest;
         this.limit = limit;
@@ -58,12 +62,24 @@ final class FirstRows implements Results {
 
     @Override
     public void add(List<Chunk> chunks, boolean mayRepeat, boolean alone) {
-        this.mayRepeat |= mayRepeat || !rows.isEmpty();
-        names = null;
+        if (route != null) {
+            route.measure(chunks, measured -> {
+                rows.addAll(measured);
+                added(chunks, rows.size() - measured.size(), mayRepeat);
+            });
+            return;
+        }
         int before = rows.size();
         for (Chunk chunk : chunks) {
             search.measure(chunk, rows);
         }
+        added(chunks, before, mayRepeat);
+    }
+
+    /** The rows from this position on are those of the chunks. */
+    private void added(List<Chunk> chunks, int before, boolean mayRepeat) {
+        this.mayRepeat |= mayRepeat || before > 0;
+        names = null;
         if (after != null) {
             // Only a server's own nearest N are sure to come after it.
             double meters = after.distanceMeters(area.circle());
@@ -91,6 +107,23 @@ final class FirstRows implements Results {
             whole = chunks;
             scope.holdInAll(Chunk.memory(chunks) + (long) Row.BYTES * Chunk.count(chunks));
         }
+    }
+
+    @Override
+    public boolean isBehind() {
+        return route != null && route.backlog() > 0;
+    }
+
+    @Override
+    public void onProgress(Runnable task) {
+        if (route != null) {
+            route.onProgress = task;
+        }
+    }
+
+    @Override
+    public int room() {
+        return route != null && route.backlog() >= MAX_BACKLOG ? 0 : Integer.MAX_VALUE;
     }
 
     Found found(SearchSpec asked, Trace trace) {

@@ -1,5 +1,7 @@
 package dev.meander.client.internal.read;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
@@ -24,6 +26,11 @@ public record Found(SearchSpec search, long readMillis, Trace.Snapshot trace, Li
     Found withoutFields() {
         List<Row> bare = measured().stream().map(row -> row.detached(false)).toList();
         return new Found(search.withoutFields(), readMillis, trace, List.of(), bare);
+    }
+
+    /** With these rows in place of its chunks. */
+    Found measuredAs(List<Row> ofChunks) {
+        return new Found(search, readMillis, trace, List.of(), ImmutableList.copyOf(Iterables.concat(rows, ofChunks)));
     }
 
     /** Every item with its distance, in no particular order. */

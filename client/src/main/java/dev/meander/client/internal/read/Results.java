@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Where a query puts the rows that it reads. Keeps one copy of each name. */
 interface Results {
+    /** With so many replies waiting, no more are asked for. */
+    int MAX_BACKLOG = 4;
+
     /** {@code mayRepeat}: a name may be in these rows twice. {@code alone}: no other rows have come or will. */
     void add(List<Chunk> chunks, boolean mayRepeat, boolean alone);
 

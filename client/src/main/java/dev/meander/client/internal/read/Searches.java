@@ -6,6 +6,7 @@ import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
+import dev.meander.geo.Corridor;
 import dev.meander.geo.Geo;
 import dev.meander.protocol.Protocol;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ import java.util.function.LongConsumer;
 /** Turns each kind of search into queries, and their rows into what the caller asked for. */
 public final class Searches {
     static final int MAX_SERVER_LIMIT = 10_000;
+
+    /** With so many edges at worst, a row costs about as much to measure as to sort and decode, which is left to its reader too. */
+    private static final int FEW_EDGES = 200;
 
     private Searches() {}
 
@@ -44,6 +48,16 @@ public final class Searches {
             whole(scope, search.withFields(), found -> onFound.accept(found.withoutFields()));
             return;
         }
+        Corridor corridor = search.corridor();
+        if (corridor == null || corridor.edges() <= FEW_EDGES) {
+            find(scope, search, onFound);
+        } else {
+            RouteRows route = new RouteRows(scope, search, corridor);
+            find(scope, search, found -> route.measure(found.chunks(), rows -> onFound.accept(found.measuredAs(rows))));
+        }
+    }
+
+    private static void find(Scope scope, SearchSpec search, Consumer<Found> onFound) {
         Trace trace = new Trace();
         if (search.limit > MAX_SERVER_LIMIT) {
             if (search.isRanked()) {

@@ -102,16 +102,20 @@ public final class Row {
             Corridor.Offset offset = gauge == null
                     ? new Corridor.Offset(centre.distanceMeters(rows.lat(), rows.lon()), Double.NaN)
                     : gauge.offsetOf(rows.lat(), rows.lon());
-            Row row = new Row(chunk, rows, offset.distanceMeters());
-            if (order == null) {
-                row.standing = new Standing(offset.alongMeters(), 0, offset.alongMeters());
-            } else {
-                int at = order.find(chunk.bytes, row.attributesAt, row.attributesAt + row.attributeBytes);
-                row.standing =
-                        new Standing(order.rank(chunk.bytes, at), order.rest(chunk.bytes, at), offset.alongMeters());
-            }
-            into.add(row);
+            into.add(ranked(chunk, rows, offset, order));
         }
+    }
+
+    /** One such row. */
+    public static Row ranked(Chunk chunk, RowGroup current, Corridor.Offset offset, @Nullable Order order) {
+        Row row = new Row(chunk, current, offset.distanceMeters());
+        if (order == null) {
+            row.standing = new Standing(offset.alongMeters(), 0, offset.alongMeters());
+        } else {
+            int at = order.find(chunk.bytes, row.attributesAt, row.attributesAt + row.attributeBytes);
+            row.standing = new Standing(order.rank(chunk.bytes, at), order.rest(chunk.bytes, at), offset.alongMeters());
+        }
+        return row;
     }
 
     /** As {@link #listed}, for such rows. */
