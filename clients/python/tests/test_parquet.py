@@ -48,6 +48,15 @@ def test_the_types_of_duckdb_are_read_exactly(tmp_path: Path) -> None:
     assert json.loads(item["value"]) == rest
 
 
+def test_the_primary_geometry_is_the_position_whatever_the_others_are_named(tmp_path: Path) -> None:
+    file = tmp_path / "two.parquet"
+    doors = geopandas.GeoSeries([Point(1, 2), Point(3, 4)], crs=4326)
+    PLACES.assign(door=doors).set_geometry("door").to_parquet(file)
+    read = meander("import", "--print", file)
+    assert [(item["lon"], item["lat"]) for item in map(json.loads, read.stdout.splitlines())] == [(1, 2), (3, 4)]
+    assert (read.returncode, "secondary geometry" in read.stderr) == (0, True)
+
+
 def test_another_system_of_coordinates_is_refused(tmp_path: Path) -> None:
     PLACES.to_crs(4269).to_parquet(tmp_path / "nad83.parquet")
     refused = meander("import", "--dry-run", tmp_path / "nad83.parquet")

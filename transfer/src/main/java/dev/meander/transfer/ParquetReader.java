@@ -74,7 +74,7 @@ final class ParquetReader {
                 .map(option -> option.substring(option.indexOf('=') + 1))
                 .collect(toSet());
         String geometry = geo.path("primary_column").asString(GEOMETRY);
-        primary = named.contains(geometry) || schema.containsField(GEOMETRY) ? GEOMETRY : geometry;
+        primary = named.contains(geometry) || named.contains(GEOMETRY) ? GEOMETRY : geometry;
         isExport = about.containsKey(GeoParquetWriter.FIELD_COLUMNS);
         fieldColumns = parse(about.getOrDefault(GeoParquetWriter.FIELD_COLUMNS, "[]"))
                 .valueStream()
@@ -143,7 +143,10 @@ final class ParquetReader {
     private String line(Group row) {
         Map<String, @Nullable Object> cells = ParquetCells.members(row);
         if (!primary.equals(GEOMETRY)) {
-            cells.put(GEOMETRY, cells.remove(primary));
+            Object secondary = cells.put(GEOMETRY, cells.remove(primary));
+            if (secondary != null) {
+                cells.put("secondary " + GEOMETRY, secondary);
+            }
         }
         if (valueIsBytes && cells.remove("value") instanceof String hex) {
             cells.put(
@@ -152,8 +155,10 @@ final class ParquetReader {
         }
         if (isExport) {
             cells.values().removeIf(cell -> cell == null);
-            // Beside its coordinates a point says nothing new.
-            cells.computeIfPresent(GEOMETRY, (_, wkb) -> wkb.toString().startsWith("0101000000") ? null : wkb);
+            // Beside its coordinates a point says nothing new, unless the file has been edited.
+            if (cells.get("lon") instanceof Double lon && cells.get("lat") instanceof Double lat) {
+                cells.remove(GEOMETRY, "0101000000" + littleEndian(lon) + littleEndian(lat));
+            }
             Map<String, Object> fields = new LinkedHashMap<>();
             if (cells.remove("fields") instanceof String rest) {
                 parse(rest).properties().forEach(field -> fields.put(field.getKey(), field.getValue()));
@@ -169,6 +174,10 @@ final class ParquetReader {
             }
         }
         return JsonValue.JSON.writeValueAsString(cells);
+    }
+
+    private static String littleEndian(double number) {
+        return HexFormat.of().toHexDigits(Long.reverseBytes(Double.doubleToLongBits(number)));
     }
 
     /** Takes a name, or PROJJSON. */
