@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+from datetime import timedelta
 from pathlib import Path
 
 import duckdb
@@ -55,6 +56,12 @@ def test_the_primary_geometry_is_the_position_whatever_the_others_are_named(tmp_
     read = meander("import", "--print", file)
     assert [(item["lon"], item["lat"]) for item in map(json.loads, read.stdout.splitlines())] == [(1, 2), (3, 4)]
     assert (read.returncode, "secondary geometry" in read.stderr) == (0, True)
+
+
+def test_a_duration_does_not_pass_for_seconds(tmp_path: Path) -> None:
+    PLACES.assign(ttl_s=timedelta(seconds=1)).to_parquet(tmp_path / "brief.parquet")
+    read = meander("import", "--print", tmp_path / "brief.parquet")
+    assert (read.returncode, read.stdout) == (8, "")
 
 
 def test_another_system_of_coordinates_is_refused(tmp_path: Path) -> None:

@@ -10,12 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.apache.parquet.ParquetReadOptions;
@@ -40,6 +43,7 @@ final class ParquetReader {
     static final int MAGIC_BYTES = 5;
 
     private static final String GEOMETRY = JsonRecord.GEOMETRY;
+    private static final Pattern DURATION = Pattern.compile("(?:timedelta64|duration)\\[(\\w+)]");
 
     private final Rows rows;
     private final MessageType schema;
@@ -47,6 +51,9 @@ final class ParquetReader {
     private final boolean isExport;
     private final List<String> fieldColumns;
     private final boolean valueIsBytes;
+
+    /** Parquet has them as bare numbers, which would pass for seconds. */
+    private final Map<String, String> durationUnits = new HashMap<>();
 
     private ParquetReader(ParquetFileReader file, Rows rows) {
         this.rows = rows;
@@ -82,6 +89,12 @@ final class ParquetReader {
                 .filter(name -> !named.contains(name))
                 .toList();
         valueIsBytes = !named.contains("value") && schema.containsField("value") && isBytes(schema.getType("value"));
+        for (JsonNode column : parse(about.getOrDefault("pandas", "{}")).path("columns")) {
+            Matcher duration = DURATION.matcher(column.path("numpy_type").asString(""));
+            if (duration.lookingAt()) {
+                durationUnits.put(column.path("field_name").asString(""), duration.group(1));
+            }
+        }
     }
 
     /** Of a file's first bytes. A text could start with the same letters, but has no control character after them. */
@@ -142,6 +155,7 @@ final class ParquetReader {
 
     private String line(Group row) {
         Map<String, @Nullable Object> cells = ParquetCells.members(row);
+        durationUnits.forEach((name, unit) -> cells.computeIfPresent(name, (_, count) -> count + " " + unit));
         if (!primary.equals(GEOMETRY)) {
             Object secondary = cells.put(GEOMETRY, cells.remove(primary));
             if (secondary != null) {
