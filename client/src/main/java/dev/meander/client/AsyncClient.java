@@ -199,6 +199,7 @@ public final class AsyncClient implements AutoCloseable {
      * As {@link #batch}, and several times as fast for thousands of plain puts of new items. The writes of one item keep their
      * order within the call, but not with those of other calls in progress. If it fails as a whole with {@code OUTCOME_UNKNOWN}, any of them may happen.
      */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
     public CompletableFuture<List<Outcome>> load(List<Write> writes) {
         if (writes.size() > options.maxWrites()) {
             return batch(writes);
