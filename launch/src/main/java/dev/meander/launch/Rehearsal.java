@@ -175,6 +175,7 @@ final class Rehearsal {
     }
 
     private static double longitude(int item) {
-        return 13.3 + item / 141 * 0.0011;
+        int column = item / 141;
+        return 13.3 + column * 0.0011;
     }
 }

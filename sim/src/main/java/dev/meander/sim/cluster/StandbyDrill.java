@@ -49,7 +49,7 @@ public final class StandbyDrill {
         }
     }
 
-    /** @param sourceIsSound whether its faults have ended, so that the standby must catch up */
+    /** Promotes and judges it. It must first catch up, if the faults of its source have ended. */
     public void finish(boolean sourceIsSound) {
         meddler.stop();
         nemesis.repairAll();
