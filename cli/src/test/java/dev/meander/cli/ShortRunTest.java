@@ -29,7 +29,7 @@ class ShortRunTest {
         assertThat(run.status).as(run.json.toPrettyString()).isZero();
         assertThat(run.json.findValuesAsString("result"))
                 .as(run.json.toPrettyString())
-                .hasSize(8)
+                .hasSize(9)
                 .containsOnly("HELD");
         assertThat(List.of(
                         "  patches", "  with a time to live", "  with conditions", "  in a polygon", "  page by page"))

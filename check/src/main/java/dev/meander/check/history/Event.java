@@ -110,6 +110,9 @@ public sealed interface Event {
     /** The shapes of a layer that contain a place. A write's {@code outside} tells no values. */
     record Lookup(String layer, Place place, Call call, List<String> items, List<String> values) implements Event {}
 
+    /** All pages of a lookup by field. */
+    record Found(String layer, Where where, Call call, List<Copy> copies) implements Event {}
+
     /** How many items the query would give. An export of one layer stands for that layer's count. */
     record Count(Query query, Call call, long items) implements Event {}
 

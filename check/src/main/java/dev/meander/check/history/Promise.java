@@ -9,7 +9,8 @@ public enum Promise {
     LOCAL(5, "Local: only servers whose ranges meet the covering"),
     FEED(6, "Feed: every change once and in order, or an error"),
     WATCH(7, "Watches and fences: no visit missed or made up, through every resumption"),
-    SHAPES(8, "Shapes: those that contain the point, with the old outline or the new one");
+    SHAPES(8, "Shapes: those that contain the point, with the old outline or the new one"),
+    BY_FIELD(9, "Lookups by field: each item that has the value, once");
 
     public final int number;
     public final String text;

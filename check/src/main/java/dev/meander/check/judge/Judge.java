@@ -38,6 +38,7 @@ public final class Judge {
         history.all(Count.class).forEach(answers::judge);
         answers.judgeFinalAgreement();
         history.all(Event.Lookup.class).forEach(new ShapeRules(history, verdicts)::judge);
+        history.all(Event.Found.class).forEach(new FieldRules(history, verdicts)::judge);
         new TimeoutRules(history, verdicts).judge();
         verdicts.count(Promise.WHOLE, "splits", growth(history, Layout::splits));
         verdicts.count(Promise.WHOLE, "merges", growth(history, Layout::merges));

@@ -17,6 +17,7 @@ import dev.meander.check.history.Ranking;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.WatchTerms;
+import dev.meander.check.history.Where;
 import dev.meander.check.load.Door.Row;
 import dev.meander.check.load.Door.Rows;
 import dev.meander.check.load.Door.Saved;
@@ -195,8 +196,8 @@ public final class Clients implements AutoCloseable {
         recorder.add(new Read(query, new Call(Role.LOAD, false, start, end, 0, Event.OK, ""), copies, 0, 0, null));
     }
 
-    /** Not before the upgrade. */
-    boolean takesShapes(String layer) {
+    /** Whether it takes shapes and indexes. */
+    boolean isUpgraded(String layer) {
         try {
             patient.containing(layer, World.STADIUM);
             return true;
@@ -224,6 +225,30 @@ public final class Clients implements AutoCloseable {
             failure = e;
         }
         recorder.add(new Event.Lookup(layer, place, ended(Role.LOAD, door, start, true, failure), items, shown));
+    }
+
+    void lookUp(String layer, Where where, RandomGenerator random) {
+        Door door = anyDoor(random);
+        long start = recorder.now();
+        List<Copy> copies = List.of();
+        MeanderException failure = null;
+        try {
+            copies = door.lookUp(layer, where, random.nextBoolean() ? 1000 : random.nextInt(5, 20));
+        } catch (MeanderException e) {
+            failure = e;
+        }
+        recorder.add(new Event.Found(layer, where, ended(Role.LOAD, door, start, false, failure), copies));
+    }
+
+    /** Builds an index or removes it, and says whether that has ended as asked. */
+    boolean index(String layer, String field, boolean wanted) {
+        try {
+            patient.index(layer, field, wanted);
+            recorder.add(new Event.Tally(Promise.BY_FIELD, wanted ? "indexes built" : "indexes removed", 1));
+            return true;
+        } catch (MeanderException e) {
+            return false;
+        }
     }
 
     void count(Query query, RandomGenerator random) {

@@ -28,7 +28,7 @@ final class Districts {
     }
 
     void start(Crew crew, double rate) {
-        if (clients.takesShapes(layer)) {
+        if (clients.isUpgraded(layer)) {
             // These never change, and take in all of their towns but a hole.
             Tasks.atOnce(World.TOWNS, town -> {
                 Polygon outline = Polygon.random(town, 3 * World.TOWN_METERS, new SplittableRandom(town.hashCode()));

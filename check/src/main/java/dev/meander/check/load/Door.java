@@ -9,6 +9,7 @@ import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.WatchTerms;
+import dev.meander.check.history.Where;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ interface Door extends AutoCloseable {
 
     /** The shapes of the layer that contain the place. */
     List<Copy> containing(String layer, Place place);
+
+    /** All pages of a lookup by field. */
+    List<Copy> lookUp(String layer, Where where, int limit);
 
     Page changes(Subscription feed, @Nullable String cursor, int limit, Duration wait);
 

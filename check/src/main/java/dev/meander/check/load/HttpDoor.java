@@ -157,6 +157,20 @@ final class HttpDoor implements Door {
     }
 
     @Override
+    public List<Copy> lookUp(String layer, Where where, int limit) {
+        List<Copy> copies = new ArrayList<>();
+        String after = "";
+        int pages = 0;
+        do {
+            List<String> parameters = List.of("where=" + where, "limit=" + limit, "after=" + after);
+            JsonNode page = send("GET", target("/v1/layers/" + layer + "/items", parameters), null);
+            page.required("items").forEach(item -> copies.add(row(item).copy()));
+            after = page.path("next").asString("");
+        } while (!after.isEmpty() && ++pages < MAX_PAGES);
+        return copies;
+    }
+
+    @Override
     public long count(Query query) {
         return send("GET", target("/v1/count", scope(query)), null)
                 .required("count")

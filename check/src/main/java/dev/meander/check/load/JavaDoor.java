@@ -27,6 +27,8 @@ import dev.meander.client.Fences;
 import dev.meander.client.Geometries;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
+import dev.meander.client.Lookup;
+import dev.meander.client.LookupPage;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
@@ -66,6 +68,28 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
         return client.containing(Search.point(place.lat(), place.lon()).layers(layer)).items().stream()
                 .map(shape -> row(shape).copy())
                 .toList();
+    }
+
+    @Override
+    public List<Copy> lookUp(String layer, Where where, int limit) {
+        Lookup lookup = Lookup.in(layer).where(where.toString()).limit(limit);
+        List<Copy> copies = new ArrayList<>();
+        String after = null;
+        int pages = 0;
+        do {
+            LookupPage page = client.lookUp(lookup.after(after));
+            page.items().forEach(item -> copies.add(row(item).copy()));
+            after = page.next().orElse(null);
+        } while (after != null && ++pages < MAX_PAGES);
+        return copies;
+    }
+
+    void index(String layer, String field, boolean wanted) {
+        if (wanted) {
+            client.createIndex(layer, field);
+        } else {
+            client.dropIndex(layer, field);
+        }
     }
 
     /** The same as the ids that rule a write out. That needs an item which never exists, and so saves nothing. */

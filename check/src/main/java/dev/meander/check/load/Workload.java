@@ -79,6 +79,7 @@ public final class Workload implements Load {
         followers.start(crew);
         new Fleet(clients, world).start(crew, 0.12 * rate);
         new Districts(clients, world).start(crew, 0.06 * rate);
+        new Rentals(clients, world).start(crew, 0.06 * rate);
         crew.repeat(0.1, new Fair(clients, world)::hold);
         if (world.alone()) {
             new Twins(clients).start(crew, 0.02 * rate);

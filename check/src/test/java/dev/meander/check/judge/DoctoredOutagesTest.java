@@ -184,7 +184,7 @@ class DoctoredOutagesTest {
     @Test
     void anEmptyRecordProvesNothing() {
         assertThat(Judge.judge(List.of()).all())
-                .hasSize(8)
+                .hasSize(9)
                 .allMatch(verdict -> verdict.result() == Verdicts.Result.NOT_EXERCISED);
     }
 
