@@ -32,6 +32,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -223,6 +224,15 @@ final class Stage {
                         .build()))
                 .getDrain()
                 .getDone();
+    }
+
+    /** Stops within a tenth of a millisecond of the condition, for a moment that the usual wait would run past. */
+    void runExactlyUntil(String what, long seconds, BooleanSupplier condition) {
+        for (long end = world.now() + seconds * World.SECONDS;
+                !condition.getAsBoolean();
+                world.runFor(World.MILLIS / 10)) {
+            verify(world.now() < end, "waited %s s for %s", seconds, what);
+        }
     }
 
     <T> T await(CompletableFuture<T> call) {

@@ -156,7 +156,7 @@ class DoubtfulRowsScenarioTest {
         stage.cluster.machines.forEach(Machine::start);
         if (interrupted) {
             Operator.Run run = operator.begin(true);
-            stage.cluster.await("the end of the founding", 120, () -> run.hasSaid("Holding"));
+            stage.runExactlyUntil("the end of the founding", 120, () -> run.hasSaid("Holding"));
             run.interrupt();
         }
 

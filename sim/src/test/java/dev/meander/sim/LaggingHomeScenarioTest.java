@@ -209,7 +209,7 @@ class LaggingHomeScenarioTest {
         stage.cluster.network.tap((from, _, message) -> open[0] -=
                 from != survivor.computer && message.getDropStepReply().hasCut() ? 1 : 0);
         CompletableFuture<?> drop = stage.client.client.dropLayer("bikes");
-        stage.cluster.await("the homes to close", 5, () -> open[0] == 0);
+        stage.runExactlyUntil("the homes to close", 5, () -> open[0] == 0);
         Runnable deliver = stage.cluster.network.cut(List.of(doomed.getFirst().computer), List.of(survivor.computer));
         deafenTheSurvivor();
         Runnable wake = survivor.computer.suspend();
