@@ -33,7 +33,7 @@ A cache suits only the Java that made it, so no release can hold one. Making it 
 ## What each part gains
 
 Three servers share two cores, with 600,000 items and six clients. All are killed, and started a second later. Eight such clusters ran side by side on an idle machine, in a random order. The host withheld 290, 77 and 71 s from the three rounds.
-The first round offered 162,000 calls in 27 s, and the others 540,000 in 54 s. No checked answer was wrong. Where a cell has two figures, the variant ran twice in that round.
+The first round offered 162,000 calls in 27 s, and the others 540,000 in 54 s. Every variant had [the last leader's head start](starting-under-load.md#a-head-start-for-the-last-leader). No checked answer was wrong. Where a cell has two figures, the variant ran twice in that round.
 
 | Failed calls, thousands | At 6,000 a second | At 10,000 | Again | Listening, s | Ready at 10,000, s |
 |---|---|---|---|---|---|
@@ -66,7 +66,14 @@ G1 pauses. Two clusters of three servers with three cores each ran side by side,
 ZGC's servers were copying their heaps to huge pages meanwhile, which may be their writes' tail. [Earlier and quieter runs](huge-pages.md#against-other-collectors) had G1's query p99 at 2.9 ms against 2.1 at 108,000 a second, and 2.6 against 2.4 on full servers at the peak.
 We take that loss for a restart that fails a third fewer calls or better. The thread for huge pages is gone, since G1 gets them as it is.
 
-A nice cannot be undone without privileges. A server that stays full therefore takes longer to reach its best speed. We did not measure how much longer.
+A nice cannot be undone without privileges, so we feared that a server which stays full would stay slow. Two clusters of three servers on two cores started from the cache side by side, and were offered 18,000 calls a second for 140 s:
+
+| Calls that succeeded, thousands a second, from second | 20 | 40 | 60 | 80 | 100 | 120 |
+|---|---|---|---|---|---|---|
+| With the nice | 15.5 | 16.5 | 16.0 | 17.0 | 18.0 | 16.1 |
+| Without | 15.8 | 16.2 | 17.0 | 17.0 | 16.3 | 16.8 |
+
+**On half a core it may still cost.** The optimizing compilers of the 24 got 1.5 of their 12 cores, where they had had 3.5. In one later run, with other changes too, those servers carried about 60,000 a second in an overload, where they had carried 75,000. That has not been taken apart.
 
 ## Wrong guesses
 
@@ -77,5 +84,14 @@ A nice cannot be undone without privileges. A server that stays full therefore t
 
 ## What remains
 
-The 24 servers of half a core still fail calls for the 45 s that we watched after a restart at 52,000 a second. In one run, from which the host withheld 238 s, 84% succeeded at its end, and the last server was ready only then.
+Six servers of half a core restarted into 12,000 calls a second, in one run with each build, at different hours on a busy machine:
+
+| | Failed in 70 s | Every call succeeds from second | Ready, s | Without calls, s |
+|---|---|---|---|---|
+| 26fb4d36 | 591,000 | Never | 44 | 18 |
+| 3945aa14 | 313,000 | 52 | 21 | 8 |
+
+So they now get ready while the load lasts, but not within 5 s of a start without it. A pause of 8 s after those 70 s was no better: 61,000 calls failed in the next 20 s, against 54,000. That load is about all that they carry, so its backlog has nowhere to go.
+
+The 24 servers of half a core still fail calls for the 45 s that we watched after a restart at 52,000 a second. In one run, before [the changes to loading](starting-under-load.md) and with 238 s withheld by the host, 84% succeeded at its end, and the last server was ready only then.
 That load needs optimized code, which costs each server about 14 s of processor time. On half a core no order of work can make that short. It needs a JDK that caches compiled code.

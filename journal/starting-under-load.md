@@ -4,13 +4,13 @@
 
 On 24 machines, servers with 15 million copies were ready 21 s after a start without calls. At the peak they took 43 s when a zone restarted, and 53 s when all did. The zone's restart failed 55,000 calls, **though every range had two warm replicas.**
 
-Their loaders got a third of a core, where they had had nine tenths. The logs showed three causes, and the simulator a fourth.
+Their loaders got a third of a core, where they had had nine tenths. We found four causes in their logs and in the code. They were mended together, and not measured apart.
 
 | Cause | Now |
 |---|---|
 | Seven seconds after it listened, a loading server led ranges again, since the planner evens out leads. It served their writes from the disk, and clients refused the writes that had waited for it. | A server says in its batches that it is loading. No leader follows an order to hand over to it. |
 | It was made a reader as soon as it had caught up with a log. Writes then waited for it until it was dropped again, and searches went to it when the others' windows were full. | A leader that has loaded admits no reader that has not. Among servers that are all loading, nothing changes. |
-| A loader takes 70 ms for a range, and then waited for the loop to give it the next. The loop's passes took 400 ms. | Two loaders for each core |
+| A loader needs about 70 ms for a range, and then waited for the loop to give it the next. The loop kept tasks waiting for up to 400 ms. | Two loaders for each core |
 | A search of ground that was not loaded waited at the server for a second, and held its place in the client's window. That window starts at one. So searches of loaded ground timed out behind it. | The client knows what is loaded, and sends no such search |
 
 ## Telling clients what is loaded
@@ -26,6 +26,30 @@ In `ColdStartScenarioTest`, 600 searches of 61 slow ranges drew 952 and 2,134 em
 Searches no longer move their range forward in that order. At first they did, and a search that lay across two ranges then held the number back for all others. The cost is that a hot range is loaded no sooner than a cold one.
 
 Our first try did nothing, because the number was in the ping's message, and a server answers an empty ping with a flat frame.
+
+## On real processes
+
+Three servers with 4 million items and a core each took 2,000 calls a second, on a busy machine. The later build also has [the cache](cold-code.md). No checked answer was wrong.
+
+| All restart | Failed calls | Last second with over 1% | Ready, s | Without calls, s |
+|---|---|---|---|---|
+| 26fb4d36, after 49 s of load | 15,828 | 15 | 15.2 | 11.5 |
+| 3945aa14, likewise | 4,115 | 9 | 12.5 | 12.2 |
+| 3945aa14, after 3 s of load, twice | 13,138; 11,714 | 12; 12 | 15.7; 15.4 | 11.7; 11.5 |
+
+The restart of one of the three failed one call with either build. So this scene does not show what the 24 machines met, and the first two rows of the causes are shown only in the simulator.
+
+## A head start for the last leader
+
+In those restarts, the first leaders came 4 s after the servers listened, since a starved loop's ticks are long. Among slower servers, votes were split too, and elections came in three waves over 8 s.
+
+So a replica that had voted for itself in its saved term was made to ask for pre-votes at its first tick, and those that had voted for it to grant them at once.
+
+| In turns with the last row above | Failed calls | Ready, s | Without calls, s |
+|---|---|---|---|
+| With the head start | 11,707; 10,974 | 13.8; 14.2 | 10.5; 10.8 |
+
+**It saves about a second, and was not kept.** With it, `RestartedReaderTest` failed for one seed, because a further entry was logged within that test's 800 ms, and we did not find out which. It also helps only where both followers voted in that term, which one that joined later has not.
 
 ## Waiting reads kept their client busy
 
