@@ -60,12 +60,13 @@ class WindowTest {
     void aStallJustAfterASlowSpellRefusesNothing(int millisAfterTick) {
         run(300, 1, 0);
         run(1500 + millisAfterTick, 1, 1);
-        assertThat(refused).isZero();
+        assertThat(refused + handedBack).isZero();
+        assertThat(window.isLate()).isTrue();
 
         run(2200, 1, 0);
-        assertThat(refused).isZero();
+        assertThat(refused + handedBack).isZero();
         run(3000, 1, CAPACITY);
-        assertThat(refused).isZero();
+        assertThat(refused + handedBack).isZero();
     }
 
     @Test
@@ -74,8 +75,9 @@ class WindowTest {
         run(2000, 1, 1);
         run(100, 1, 0);
         run(200, 1, 1);
+        assertThat(window.isLate()).isTrue();
         run(2200, 1, 0);
-        assertThat(refused).isZero();
+        assertThat(refused + handedBack).isZero();
     }
 
     @ParameterizedTest
