@@ -22,7 +22,9 @@ public final class ReadWindow {
     private static final int BYTES_IN_FLIGHT = 16 << 20;
 
     private final RoundRobin waiting = new RoundRobin(true);
-    private int window = MIN_READS;
+    private final int minReads;
+    private final int bytesInFlight;
+    private int window;
     private long ticks;
     /** In flight, by whether they began in an even or an odd tick. Older ones wait for a range that is down. */
     private final int[] running = new int[2];
@@ -30,6 +32,16 @@ public final class ReadWindow {
     private int mostRunning;
     private boolean capped;
     private boolean starting;
+
+    ReadWindow() {
+        this(MIN_READS, BYTES_IN_FLIGHT);
+    }
+
+    ReadWindow(int minReads, int bytesInFlight) {
+        this.minReads = minReads;
+        this.bytesInFlight = bytesInFlight;
+        this.window = minReads;
+    }
 
     /** Starts the read when there is room for it, in its grant's turn. {@code bytes} gives the size of its result. */
     public <T> CompletableFuture<T> run(String grant, Supplier<CompletableFuture<T>> read, ToLongFunction<T> bytes) {
@@ -48,7 +60,7 @@ public final class ReadWindow {
     /** To be called every {@link Pace#TICK}. Lets reads past those that hang, so that a range that is down stops no other. */
     public void tick() {
         if (waiting.isEmpty()) {
-            window = Math.clamp(mostRunning, MIN_READS, window);
+            window = Math.clamp(mostRunning, minReads, window);
         } else if (!capped) {
             window = Math.min(2 * window, MAX_READS);
         }
@@ -68,7 +80,7 @@ public final class ReadWindow {
                 running[(int) (began % 2)]--;
             }
             if (thrown == null) {
-                int fitting = Math.clamp(BYTES_IN_FLIGHT / (bytes.applyAsLong(value) + 1), MIN_READS, MAX_READS);
+                int fitting = Math.clamp(bytesInFlight / (bytes.applyAsLong(value) + 1), minReads, MAX_READS);
                 capped |= fitting <= window;
                 window = Math.min(fitting, window + (waiting.isEmpty() ? 0 : 1));
             }

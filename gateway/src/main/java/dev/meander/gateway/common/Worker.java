@@ -31,7 +31,7 @@ public record Worker(
         Bytes scratch,
         Set<Connection> connections,
         AtomicInteger commandWeight,
-        ReadWindow reads,
+        ReadTurns reads,
         EncodingQueue encoding,
         BackgroundQueue polygons,
         Semaphore parsing) {
@@ -50,7 +50,7 @@ public record Worker(
                 new Bytes(),
                 new HashSet<>(),
                 new AtomicInteger(),
-                new ReadWindow(),
+                new ReadTurns(),
                 new EncodingQueue(loop),
                 new BackgroundQueue(loop),
                 new Semaphore(1, true));
