@@ -18,7 +18,6 @@ import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +89,7 @@ class ImportScenarioTest {
         assertThat(failedSearches(1, 15_000)).isZero();
     }
 
-    /** An import returns only after this, but other callers may search meanwhile. About one seed in ten shows it. */
+    /** An import returns only after this, but other callers may search meanwhile. Few seeds make a server refuse them. */
     @Test
     void searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors() {
         long failed = LongStream.rangeClosed(1, 120)
@@ -98,9 +97,7 @@ class ImportScenarioTest {
                 .filter(count -> count > 0)
                 .findFirst()
                 .orElse(0);
-        KnownIssue.shows(
-                "failed searches",
-                () -> assertThat(failed).as("failed searches").isZero());
+        assertThat(failed).as("failed searches").isZero();
     }
 
     /** A read of the disk would take longer than all these searches together. */

@@ -85,6 +85,8 @@ public final class Gate {
 
     private long allowedWriteNanos = LEAST_WRITE_NANOS;
 
+    private volatile long warmUntilNanos = LONG_AGO;
+
     private int unparsed;
     private boolean inSlice;
     private boolean scheduled;
@@ -157,6 +159,15 @@ public final class Gate {
         unparsed -= job.kind().isRead() ? 0 : 1;
     }
 
+    /** Until then the server is filling its memory, so a range's backlog shows no crowd. From any thread. */
+    public void warmUntil(long nanos) {
+        warmUntilNanos = nanos;
+    }
+
+    public boolean isWarming(long nowNanos) {
+        return nowNanos < warmUntilNanos;
+    }
+
     /** How many reads wait for room on their links. */
     public int heldBack() {
         return fullLinks.size();
@@ -225,7 +236,7 @@ public final class Gate {
         for (boolean first = true; !small.isEmpty() && (first || (now < endNanos && hasTimeForWrites())); ) {
             Job job = small.beginTurn();
             left(job);
-            boolean crowd = job.kind().isRead() && small.isLaneCrowded();
+            boolean crowd = job.kind().isRead() && small.isLaneCrowded() && !isWarming(now);
             boolean ran = !fullLinks.holdsBack(job) && runUnlessLate(job, backlogNanos, crowd ? CROWDED : BUSY, now);
             long spent = loop.nanos() - now;
             now += spent;

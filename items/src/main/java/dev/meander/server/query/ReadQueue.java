@@ -57,8 +57,6 @@ public final class ReadQueue {
     /** Those that wait for the disk. */
     private final Map<Read, PendingRead> reading = new LinkedHashMap<>();
 
-    private volatile long warmUntilNanos = Long.MIN_VALUE;
-
     /** When a read was last refused for a full network. */
     private long shedNanos = Long.MIN_VALUE / 2;
 
@@ -114,7 +112,10 @@ public final class ReadQueue {
 
     Message.Builder refusal(String rule) {
         counters.count(QUERIES_OVERLOADED);
-        return Wire.failed(Failure.Code.OVERLOADED, "the server has too many queries: " + rule);
+        // Clients send again what a busy server has refused, but soon give up on a range.
+        String cause = isWarming(loop.nanos()) ? Wire.SERVER_BUSY : "";
+        return Message.newBuilder()
+                .setFailure(Wire.failure(Failure.Code.OVERLOADED, cause, "the server has too many queries: " + rule));
     }
 
     /** How busy the thread is, 0 to 100, by which clients choose among replicas. */
@@ -124,11 +125,11 @@ public final class ReadQueue {
 
     /** The server is filling its memory. From any thread. */
     void warming(long nowNanos) {
-        warmUntilNanos = nowNanos + WARMING_NANOS;
+        gate.warmUntil(nowNanos + WARMING_NANOS);
     }
 
     boolean isWarming(long nowNanos) {
-        return nowNanos < warmUntilNanos;
+        return gate.isWarming(nowNanos);
     }
 
     /** Runs again the reads that were waiting for something. */
