@@ -95,3 +95,6 @@ So they now get ready while the load lasts, but not within 5 s of a start withou
 
 The 24 servers of half a core still fail calls for the 45 s that we watched after a restart at 52,000 a second. In one run, before [the changes to loading](starting-under-load.md) and with 238 s withheld by the host, 84% succeeded at its end, and the last server was ready only then.
 That load needs optimized code, which costs each server about 14 s of processor time. On half a core no order of work can make that short. It needs a JDK that caches compiled code.
+
+**Nothing was built for cold clients.** When [400 servers](full-size-run.md) and 200 clients started into the peak, 286,000 of the 288,000 calls that failed were refused by their own client, whose thread could not start them. That ended after 25 s.
+A client runs in its application's JVM, whose flags and cache are not ours. A rehearsal inside the client, against a made-up cluster, is the next thing to try.
