@@ -43,6 +43,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Filters](filters.md) | Conditions with OR, IN and NOT, in CQL2. |
 | [Counts by cell](counts-by-cell.md) | Exact sums over moving items, by undoing the history. |
 | [Stored shapes](shapes.md) | A piece in each range, put before the item, whose old row says what to remove. A lookup takes a third of PostGIS's CPU; the aim of a fifth was missed. |
+| [Lookups by field](lookups.md) | Entries are hidden rows of the ground, written only when the ground says that a value differs, so none need sweeping. A lookup takes a seventieth of the CPU of a search of the world, and four times PostgreSQL's. |
 | [The best by a field, and routes](order-and-routes.md) | One branch and bound for both, whose replies tile the area. The servers take a twentieth of PostGIS's CPU or less. |
 
 ## Writes
