@@ -583,3 +583,69 @@ The build is 66eafd35.
 The highest rate with a query p99 within 10 ms is about 200,000 a second. [The journal](mid-load-cpu.md) sets what is left against the hardware's limits.
 
 Builds shortly before it had [three](#late-builds-of-050) and [three](baseline.md#against-050) more runs. The worst quiet one had a query p99 of **4.0** ms at 108,000, and **14.6** at 180,000.
+
+## 0.5.0 on separate machines
+
+These are single runs with default settings. Each server has 15 million copies with UUIDs, and 950 operations a second of the peak mix from [`bench --shard`](../docs/bench.md#from-many-machines) on other machines.
+The network is a tunnel that runs on the machines' own cores, and their processors differ by up to a factor of two. [The journal](full-size-run.md) has the earlier and worse runs.
+
+### 400 servers of 0.5.0
+
+The build is 774099fc. Two servers share a machine of five cores and 20 GB. Each is told that it has two cores, and has the heap of a machine of 8 GB. The load came from 108 machines.
+The hosts took 9% of the machines' time on average, and half of it from the worst.
+
+```sh
+meander bench --join HOST:PORT --items 2000000000 --random-ids --shard $I/108 --no-load --no-undo --start-at $T --warmup 40 --duration 695 \
+    --rate 190000 --rate-at 10=190000,20=285000,30=285000,45=380000,645=380000,655=570000,675=570000,685=760000 --checks 1800 \
+    --stadium cell --stadium-at 420 --stadium-ramp 30 --stadium-until 510 --stadium-queries 0.5 --save shard-$I.json
+```
+
+**The cluster carried 380,000 operations a second for ten minutes. Of 228 million calls, 62,525 failed, and none of 1.1 million checked answers was wrong.**
+Nine in ten of those failures were on four load machines, of which three lost up to half of their time to their hosts. The last two columns leave those four out.
+
+| Seconds | Event | Failed | Query p50 / p99, ms | Write p50 / p99, ms | Without the four: failed | Query p99, ms |
+|---|---|---|---|---|---|---|
+| | The [floor](../docs/bench.md#the-floor), on the median of 54 load machines | | 3.1 / 30 | 7.2 / 62 | | |
+| 45-160 | Calm | 965 | 4.0 / 64 | 25 / 124 | 0 | 40 |
+| 160-230 | A machine loses power for 10 s | 895 | 4.0 / 56 | 25 / 134 | 0 | 38 |
+| 230-350 | A machine is lost for good | 48,206 | 4.5 / 549 | 29 / 406 | 0 | 41 |
+| 350-420 | A zone of 132 servers is cut off for 30 s | 4,981 | 5.1 / 94 | 37 / 1,360 | 4,745 | 78 |
+| 420-550 | The stadium takes 40% of the writes | 32 | 4.2 / 72 | 32 / 438 | 18 | 50 |
+| 550-645 | A zone of 134 servers restarts at once | 7,446 | 6.4 / 206 | 44 / 582 | 1,569 | 70 |
+| 655-675 | 1.5 times the peak | 5,934 | 6.6 / 449 | 45 / 453 | 18 | 75 |
+| 685-695 | Twice the peak | 25,255 | 12 / 4,194 | 69 / 1,450 | 483 | 1,098 |
+
+| | Figure | Target |
+|---|---|---|
+| Wrong answers; failed calls | None; 0.027% | None: met; **missed** |
+| Query p99 in calm, over the floor's | 2.1 times. The median load machine had 22 ms. | 1.5: **missed** |
+| The same through the events | 1.9, 18, 3.1, 2.4 and 6.9 times; without the four, 1.3 to 2.6 | 3: **missed** in three of five |
+| Servers that search for 1 km in calm, mean / p99 | 1.01 / 1 | 1.2 / 3: met |
+| A server's CPU for an operation | 570 µs, against 670 among 24 such servers on busier hosts | 1.2 times: met |
+| The import, in a local order, by 54 loaders | 14 minutes | 15: met |
+| A lost machine's replicas, which were two servers' | Whole after 100 to 107 s, of which 30 are `repair.after-ms` | 90 s: **missed** |
+| The highest load with no failure | None. At twice the peak, 0.3% of the calls failed. | 3 times: **missed**, and not tried |
+
+The load machines give first. One call takes about 3.3 packets, and their tunnels carried about 21,000 a second. The servers' machines were 54% busy at the peak, and 64% at 1.5 times that.
+
+### 24 servers of 0.5.0
+
+The build is 8855c593. Each server has a machine of three cores, of which the hosts took about 5%. 0.4.0 ran on such machines on another day. None of 104,591 checked answers was wrong.
+
+| | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|
+| The floor: query p50 / p99, ms | | 2.3 / 19 | |
+| The import, s | 236 | **335** | |
+| Calm: failed calls | 0 | 0 | None: met |
+| Query p50 / p99, ms | 3.4 / 27 | **3.6 / 52**, with one slow load machine | |
+| Write p50 / p99, ms | 19 / 103 | **26 / 142** | |
+| The largest folder, GB | 11.4 | 7.3 | 8: met |
+| The stadium: failed calls | 16,737, until the run ended | 1,692 writes while it built up, and none after | None: **missed** |
+| Query p99 once it stands, of all and at the stadium, ms | T | 49, 79 | 1.2 and 2 times calm: met, but calm was poor |
+| Write p50 / p99 once it stands, ms | 170 / 2,200 | 175 / 508 | |
+| Servers asked for 1 km, p99 | 19 | 6 | 7: met |
+| Replicas moved | 315 | 22, of which 10 came 50 s after the load levelled off | None after 20 s: **missed** |
+| A zone restarts: failed calls; query p99, ms | 0; 50 to 80 | **407; 104** | Twice calm: at the limit |
+| All restart: failed calls; for how long after the start | 807,065; 70 s | 766,385; **78 s** | 10 s: **missed** |
+
+On machines this small, 0.5.0 is better than 0.4.0 only at the stadium and on the disk. [The journal](full-size-run.md#the-last-24-machines) says what is known of the causes.

@@ -208,7 +208,7 @@ A sound client had a tenth as many samples, spread flat. So lateness makes work 
 
 ### The run
 
-[Performance](../docs/performance.md#400-servers-with-2-billion-items) has the figures. **Warm servers carry the peak,** and the collapse did not come back. This run does not show that a cold start into the peak is cured, since we avoided one.
+[The earlier figures](earlier-figures.md#400-servers-of-050) have the figures. **Warm servers carry the peak,** and the collapse did not come back. This run does not show that a cold start into the peak is cured, since we avoided one.
 
 - Four load machines had 56,000 of the 62,525 failures. We chose those four afterwards, by their failures. Three lost 47 to 52% of some minutes to their hosts. The fourth failed mostly above the peak.
 - The cut failed calls on every load machine for about ten seconds, and the zone's restart for about fifteen. Most of the named ranges were said to have no majority, and a few servers were named again and again. We did not trace those.
@@ -229,7 +229,7 @@ The machines were held for 40 minutes, at 890 core-hours. A tenth of the data wo
 
 The question, written before the run: on machines of three cores, as in the study of 0.4.0, what do the stadium and a restart of all cost on the finished code? The last changes to both had run only on one machine and in the simulator.
 
-[Performance](../docs/performance.md#24-servers-with-120-million-items) has the figures of this one run, which cost 34 core-hours.
+[The earlier figures](earlier-figures.md#24-servers-of-050) have the figures of this one run, which cost 34 core-hours.
 
 - **The stadium settles.** No search failed, and the crowd stayed on few servers. 1,692 writes failed while it built up, against 18,020 calls on the third 24 machines.
 - **A restart of all is no quicker than on 0.4.0.** Servers were ready 37 to 82 s after their start. On one large machine, servers with the same data and as many cores stop failing calls after 18 to 21 s, in half the time of 0.4.0.
@@ -254,3 +254,60 @@ Written before the runs. Since the last large run the servers have a gate, flat 
 4. Why do calls fail after a zone's cut? The bench now counts each second's failures by cause, and every machine records what its host takes in each second.
 5. What gives first on the way to three times the peak, with 200 load machines?
 6. Where does the time go at full size?
+
+[Performance](../docs/performance.md#on-separate-machines) has the figures of both runs, and [where the time goes](where-the-time-goes.md#400-servers) the shares. They cost 35 and 862 core-hours. The simulator [had run the same events](simulated-scale.md) before.
+
+### The 24
+
+The cold start and the pause, which had been the collapses, were over in seconds, and 22 servers carried three times the peak without a failure. Two things missed badly:
+
+- **Repair took 190 s.** Each sender had two copies in flight and waited for every piece, so it used 14 MB a second of its 64. Our plan cut a zone off 100 s after the loss, and so took a second replica from some ranges. Those failures were correct, and say nothing of a cut.
+- **A start under load took twice as long as one without:** ready after 43 to 53 s at the median, against 21. The threads that load had 0.33 cores, not 0.92, and a loading server was given leads.
+
+Both were changed within the hour. Only the first change was in the large run.
+
+### The imports
+
+| Attempt | Rows a second | Ended |
+|---|---|---|
+| 2 billion items, 54 loaders | 1.1 million, where 0.5.0 had 2.4 | Stopped at 155 million: it would have taken half an hour |
+| The same, 216 loaders | 1.2 million at best | Stopped at 80 million |
+| 200 million in ranges a tenth as large, 54 loaders | 0.6 million | After 346 s |
+
+The servers' machines were 13% busy in the first attempt, and loaders stood still for 20 to 40 s at a time. We guessed that loaders stalled one by one, so that more of them would help. That was wrong, and cost 55 core-hours.
+The counters show a fifth of the rows written twice, the second time singly: one late home failed a loader's whole batch. That is mended in the client, and seen only in the simulator. Whether the rest is worse code or worse hosts is not known.
+The rehearsal had not warned us: it took 329 s, against 295 on 0.6.0.
+
+**So nothing here shows 0.7.0 with 2 billion items.** The tenth has as many ranges, servers, links and calls. It makes starts and repair look quicker than they are. And inserts split its small ranges sooner, so that some 800 splits ran beside the events.
+
+### What failed, and why
+
+| Event | Most of the failures |
+|---|---|
+| The cold start | 99% were refused by the client itself, which had more reads than its threads could start. Its compiler took a third of its CPU. Half were on the 25 load machines that lost 30% or more to their hosts. Servers refused almost nothing. |
+| Calm, the lost machine, the stadium | Mostly one to three load machines, whose hosts took a third of their time or more. The same machines make the p99 of all five times the median machine's. |
+| The pause | Calls that waited through it. Afterwards, the clients' own backlog. |
+| The cut | Ranges whose two remaining servers were out of touch with each other, and servers that refused queries to let their replication through. All 200 load machines saw it. |
+| The zone's restart | Its first 15 s were seen everywhere. A tail of 45 s followed. Over half of all were on the 24 most starved load machines. |
+| Twice the peak | 96% were on the 34 most starved load machines. |
+| Three times and more | The client's own refusals: 46% of the failures at three times, and 90% at six |
+
+A call costs the client 137 µs among 400 servers at three times the peak, against 86 among 24, and takes 2.7 packets, against 1.9. At the peak it takes 3.3 packets, as it did before: the target of 2.3 is missed.
+
+The virtual network sets links up on demand above 256 machines, and takes up to half a minute to spread a cut. Both make the cold start and the cut harsher than on a real network, by an amount that we did not measure.
+
+**The last run failed fewer calls through the zone events:** 4,981 and 7,446, against 113,187 and 55,866. Its hosts took 9%, not 14%, and its servers were warmer. Its clients queued calls that today's refuse. We cannot say from these two runs whether the new code is worse there.
+
+One wrong signal showed. Five seconds into the restart of all, a status that called itself current counted 33,943 ranges, of 38,843.
+
+### Our mistakes
+
+- The floor failed twice. First its load began before all its servers listened, and then its list named the machine that we had destroyed. It ran last, on 398 servers, while logs were being fetched.
+- The rehearsal's plan left too little time between two faults, as an earlier one had.
+
+### What to try next
+
+1. Make a cold client quick. It is now the whole of a cold start's failures.
+2. A client among 400 servers pays for sparse links. That, and not the servers, bounds this cluster at 3.4 times the peak.
+3. Time a zone's cut on the same machines with 0.6.0 and with this build, among about 100 servers.
+4. Try an import on 400 servers for two minutes before planning a run around it.

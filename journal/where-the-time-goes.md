@@ -122,3 +122,46 @@ A profile in this shape, from before the streams, says why. These are the server
 The loops then wait for a core for three tenths of the time, which is why writes take 40 ms there.
 
 Our wrong guesses were that small pages caused the cache misses, which [they hardly do](huge-pages.md), and that the pulse kept itself on.
+
+## 400 servers
+
+The build is 31eb51bb. 400 servers ran on 200 machines of five cores, and 200 machines of three cores sent the load. **It is the brief's number of servers, ranges and calls, with a tenth of its data:** the import of all [was too slow](full-size-run.md#the-imports).
+It is one run, and no machine is left out. The shares are means over the servers' machines, measured as above.
+
+| | Import of 200 million | Search at the peak | Write at the peak | Search at three times the peak | Restart of all, at the peak |
+|---|---|---|---|---|---|
+| It took | 346 s | 6.8 ms; slowest 1%: 253 | 61 ms; slowest 1%: 524 | 78 ms; 5% failed | 30 s with nearly all of 3.3 million failed calls |
+| The limit | About 10 s | 3.6 ms; 43 | 10 ms; 111 | 6.1 ms; 397 | About 3 s |
+| Times the limit | 35 | 1.9; 5.9 | 6.2; 4.7 | 13 | 10 |
+| Half of the machines | 332 s | p99 of 50 ms | p99 of 446 ms | Over 1% failed | Ready at 14 s |
+| 90% | 338 s | 158 ms | 477 ms | | 21 s |
+| The last | 346 s | 2,703 ms | 2,163 ms | | 34 s |
+| Computing | 21% | 29% | as for searches | 36% | 60% |
+| Sending | 11% | 21% | | 29% | 20% |
+| Idle, with the disk at work | 2% | 2% | | 1% | 0% |
+| Taken by the host | 12% | 15% | | 14% | 10% |
+| Idle | 54% | 33% | | 20% | 11% |
+| Mostly | Waiting for the slowest server of each batch | In the network, and waiting for a core | Waiting for the slowest of three servers | Waiting on the load machines, which were 86% busy | Computing |
+| Why the last were last | No tail to speak of | Their hosts | The servers' hosts | All were late | Their hosts |
+
+**The limits** of calls are the floor's median load machine, which commits a write once. The other two are estimates, as above, for a tenth of the data. The middle rows are of load machines, except for the restart.
+
+| Search: a mean of 20 ms | | Write: 69 ms at the servers | |
+|---|---|---|---|
+| Before it is sent, in the client | 1.4 | Waiting at the home | 0.9 |
+| In sockets and tunnels, and waiting for a core | 15.1 | The home's commit | 15.0 |
+| **In the server** | **0.19** | To the ground's leader and back | 18.1 |
+| Waiting for the witness | 3.8 | Waiting at the ground | 0.6 |
+| | | **The ground's commit, until every reader has applied it** | **34.0** |
+| | | One sync, which is part of each commit | 0.69 |
+
+- **Searches.** The 20 load machines with the worst p99 lost 46% of their time to their hosts, and the median one 12%. The floor has the same tail: its 90% mark is 1,450 ms.
+- **Writes.** Nine load machines in ten saw the same p99, so that tail is the servers'. A tenth of their machines lost a quarter of their time or more. A write touches six servers, so about half of all writes meet one of those.
+- **The restart.** The last 40 servers lost 25% to their hosts, and the median one 7%. Of a JVM's 1.5 cores, the compilers had 0.49, the loop 0.47, queries 0.27 and loading 0.12.
+
+### What stands in the way
+
+1. **A search is within twice the limit at the median,** and the server has 1% of its time. What is left is packets and the machines' scheduling.
+2. **A write is twice as slow as 0.6.0's was among 24,** though it is quicker on one machine. The pulse is gone, and everything that remains is a wait for a starved server. The hosts differ between the runs, so this is no comparison.
+   Half of it is the rule that every reader applies a write before it is acknowledged. Dropping a slow reader sooner would trade that for more changes of lease.
+3. **Capacity is the clients'.** The servers used 36% of their machines at three times the peak.
