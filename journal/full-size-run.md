@@ -274,7 +274,7 @@ Both were changed within the hour. Only the first change was in the large run.
 | The same, 216 loaders | 1.2 million at best | Stopped at 80 million |
 | 200 million in ranges a tenth as large, 54 loaders | 0.6 million | After 346 s |
 
-The servers' machines were 13% busy in the first attempt, and loaders stood still for 20 to 40 s at a time. We guessed that loaders stalled one by one, so that more of them would help. That was wrong, and cost 55 core-hours.
+The servers' machines were 13% busy in the first attempt, and loaders stood still for 20 to 40 s at a time. We guessed that loaders stalled one by one, so that more of them would help. That was wrong, and cost 68 core-hours.
 The counters show a fifth of the rows written twice, the second time singly: one late home failed a loader's whole batch. That is mended in the client, and seen only in the simulator. Whether the rest is worse code or worse hosts is not known.
 The rehearsal had not warned us: it took 329 s, against 295 on 0.6.0.
 
@@ -285,7 +285,7 @@ The rehearsal had not warned us: it took 329 s, against 295 on 0.6.0.
 | Event | Most of the failures |
 |---|---|
 | The cold start | 99% were refused by the client itself, which had more reads than its threads could start. Its compiler took a third of its CPU. Half were on the 25 load machines that lost 30% or more to their hosts. Servers refused almost nothing. |
-| Calm, the lost machine, the stadium | Mostly one to three load machines, whose hosts took a third of their time or more. The same machines make the p99 of all five times the median machine's. |
+| The lost machine, the stadium | One and three load machines, which were starved by their hosts. Such machines also make the p99 of all five times the median machine's. |
 | The pause | Calls that waited through it. Afterwards, the clients' own backlog. |
 | The cut | Ranges whose two remaining servers were out of touch with each other, and servers that refused queries to let their replication through. All 200 load machines saw it. |
 | The zone's restart | Its first 15 s were seen everywhere. A tail of 45 s followed. Over half of all were on the 24 most starved load machines. |
@@ -296,7 +296,7 @@ A call costs the client 137 µs among 400 servers at three times the peak, again
 
 The virtual network sets links up on demand above 256 machines, and takes up to half a minute to spread a cut. Both make the cold start and the cut harsher than on a real network, by an amount that we did not measure.
 
-**The last run failed fewer calls through the zone events:** 4,981 and 7,446, against 113,187 and 55,866. Its hosts took 9%, not 14%, and its servers were warmer. Its clients queued calls that today's refuse. We cannot say from these two runs whether the new code is worse there.
+**The last run failed fewer calls through the zone events:** 4,981 and 7,446, against 113,187 and 55,866. Its hosts took 9%, not 14%, and its servers were warmer. Its clients had no windows. We cannot say from these two runs whether the new code is worse there.
 
 One wrong signal showed. Five seconds into the restart of all, a status that called itself current counted 33,943 ranges, of 38,843.
 
