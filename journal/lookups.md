@@ -28,7 +28,7 @@ A home does not know an item's fields, and most writes are moves that repeat the
 | **The step names the new values, and the ground refuses it if the old row differs** | |
 
 The first plan was the sweeper. It turned out not to be needed. If the old entry is removed before the old row goes, that row is a durable list of what to remove, as it is for shapes. Then only the item's home touches its
-entries, one change at a time, and the race is gone. The reader still tests each item, so a stale entry is harmless. Only a put that faults delay past the notes' retention leaves one: the simulator found 1 among over 10,000 entries.
+entries, one change at a time, and the race is gone. The reader still tests each item, so a stale entry is harmless. One should be left only by a put that faults delay. The simulator found 1 among over 10,000 entries, in a run with faults, and it was not traced.
 
 A move to another range arrives where the old row is not. So the guard is tested at the departure, and no move pays for a further message. Entries could then not take part in the renumbering of a change that meets a floor,
 since the item may have arrived already. That showed that they need no floors at all.
