@@ -98,6 +98,34 @@ The later build had the [outlines](#gossip-of-the-map), and not D. The failures 
 With 2,700 clients, before the rules and with dearer gossip about servers, a zone's restart failed 13,147 calls and the pause still failed 50 a second after 12 s. With A and B the cut failed 6,137, and the cold start failed calls
 for 39 s. Those clients went without routes for most of that time, and we did not find out why.
 
+## What 400 real servers then did
+
+[That run](full-size-run.md) had all four rules. We read its logs and each machine's processor times. **The model named the cause of the cut's failures, and had a tenth or less of their number:** 0.54% of the calls in 55 s, against 0.04% in 12 s without D and 0.008% with it.
+The real hosts took up to 72% of a machine, and two servers shared each. The model's take half, from one server.
+
+**The cut** began in second 122. It failed about 7,000 calls a second for 10 s, 2,000 for the next 8, and a few hundred until it ended.
+
+- The failures were spread evenly over the load machines, so their cause was at the servers.
+- Of the 266 servers outside the zone, 19 logged a range without a leader, 1,449 times in all. Only one stepped aside, so rule D held.
+- Seven of the 19 have 1,264 of those lines. Two are the servers of the machine that lost 72% to its host, and three share ranges with them. The other two share ranges with a machine that lost 23 to 64% in all but two of the cut's first 12 seconds.
+- Their ranges had leaders again by second 140, while the zone was still away. In the model without the rules, such ranges stayed out until it returned.
+
+So with a zone away, a range is only as well as the worse of its two remaining machines. Fewer packets did not save one that had 1.4 cores left for two servers and their tunnel. Nothing moves replicas off such a machine while a zone is away.
+We did not trace the calls that were refused as overloaded, over a quarter of the failures. The logs do not name their servers.
+
+**The pause** lasted from second 90 to 98 or 99. The servers came out of it well: only two logged a range without a leader.
+
+| Second in which calls were made | 99 | 100 | 101 | 102 | 103 | 104 | 105 | 106 | 109 |
+|---|---|---|---|---|---|---|---|---|---|
+| Failed | 14,874 | 18,731 | 17,930 | 14,020 | 12,597 | 8,011 | 3,304 | 936 | 444 |
+| Of those, on the worst 20 of 200 load machines | 89% | 84% | 85% | 92% | 95% | 98% | 99% | 99% | 95% |
+| Load machines with under 0.3 cores idle | 56 | 158 | 172 | 160 | 147 | 93 | 43 | 18 | 4 |
+
+The median load machine failed nothing from second 103 on. The clients had kept 8 s of calls, and working those off took all their processor time for 5 s. Those with the least to spare failed calls for longer.
+Clients also took sound servers for dead then, and servers logged 4,700 relays in 6 s. So a client that is itself late still starts relays.
+
+The model showed none of this. Its clients pay only for messages, and nothing for a call that waits, is planned again or fails. That is what to add next.
+
 ## A client's own network
 
 Past capacity, at eight times the peak on 96 servers, the clients' tunnels filled before the servers did. No server reported a wait, so the windows stayed open, and each client's queue grew to 4 s. All servers then seemed dead.
@@ -121,6 +149,7 @@ A leader that reaches too few recorders hands over. If the planner was moving it
 
 24 real servers lost a machine with two of them, and so 560 replicas. Seven servers sent 413 copies in the first 68 s, which is about 14 MB a second each, of the 64 that they may. Each had two copies under way, and each copy one piece of 256 KB.
 So round trips, disks and the checkpoint that ends a copy set the pace. A server now sends four at once and receives six, pieces grow to 1 MB over a round trip of 8 ms, and the planner starts twice as many.
+The gain has not been measured with that much data.
 
 ## 1,000 servers
 
