@@ -19,9 +19,6 @@ public final class OverloadDetector {
 
     private static final int ANSWERED_PER_SHED = 10;
 
-    /** Windows keep the wait at full servers near its target, so about half of their reads are late. */
-    private static final int ANSWERED_PER_LATE = Integer.getInteger("L", 6);
-
     private long periodEndNanos = Long.MIN_VALUE / 2;
     private int reads;
     private int writes;
@@ -29,7 +26,6 @@ public final class OverloadDetector {
     private int waitingEarlier;
     private long answered;
     private long shed;
-    private long late;
     private long excusedUntilNanos = Long.MIN_VALUE;
 
     /** For how long calls have waited while servers answered, and for how long of that without an excuse. */
@@ -41,11 +37,6 @@ public final class OverloadDetector {
     /** A server has answered so many calls, if only to say that it is busy. */
     public void answered(int calls) {
         answered += calls;
-    }
-
-    /** One of those was a read that had waited long for its turn. */
-    void late() {
-        late++;
     }
 
     /**
@@ -89,9 +80,8 @@ public final class OverloadDetector {
             boolean watched = now < periodEndNanos + PERIOD_NANOS / 2;
             standingPeriods = watched && answered > 0 && waiting > 0 ? standingPeriods + 1 : 0;
             backedUpPeriods = standingPeriods > 0 && !isCatchingUp(now) ? backedUpPeriods + 1 : 0;
-            boolean full = ANSWERED_PER_LATE * late > answered;
-            boolean begins = backedUpPeriods >= PERIODS && waiting >= waitingEarlier && (full || 2L * waiting >= answered);
-            if (begins || (isShedding(now) && (full || ANSWERED_PER_SHED * shed > answered))) {
+            boolean begins = backedUpPeriods >= PERIODS && waiting >= waitingEarlier && 2L * waiting >= answered;
+            if (begins || (isShedding(now) && ANSWERED_PER_SHED * shed > answered)) {
                 overloadedUntilNanos = now + CALM_NANOS;
             }
             waitingEarlier = waitingBefore;
@@ -99,7 +89,6 @@ public final class OverloadDetector {
             waitingBefore = waiting;
             answered = 0;
             shed = 0;
-            late = 0;
         }
         return isShedding(now);
     }

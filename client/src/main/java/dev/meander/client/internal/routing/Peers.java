@@ -232,9 +232,6 @@ public final class Peers {
 
     /** For a reply in any encoding that is no refusal. */
     private void answered(Window window, double ease, long sentNanos, long now) {
-        if (ease < 0) {
-            overload.late();
-        }
         window.ended(1, sentNanos);
         window.answered(1, ease, sentNanos, now);
         backlog.replied(window, now);

@@ -14,10 +14,7 @@ import dev.meander.wire.Message;
  */
 public final class Window {
     /** Far below the wait from which a server refuses, and far above what it needs to stay busy. */
-    private static final long TARGET_NANOS = Long.getLong("RT", 15) * 1_000_000;
-
-    /** A write also waits for the reads of a pass, and takes long anyway. */
-    private static final long WRITE_TARGET_NANOS = Long.getLong("WT", 15) * 1_000_000;
+    private static final long TARGET_NANOS = 15_000_000;
 
     private static final int TOOK_PER_TARGET = 4;
     private static final double LEAST_EASE = -3;
@@ -82,7 +79,7 @@ public final class Window {
     /** For a request that takes long anyway. Beside that, a short wait shows no queue, but a server that runs only now and then. */
     public static double easeOf(Message reply, long tookNanos) {
         return Math.max(
-                LEAST_EASE, 1 - reply.getQueuedMs() * 1e6 / Math.max(WRITE_TARGET_NANOS, tookNanos / TOOK_PER_TARGET));
+                LEAST_EASE, 1 - reply.getQueuedMs() * 1e6 / Math.max(TARGET_NANOS, tookNanos / TOOK_PER_TARGET));
     }
 
     public static double easeOf(int queuedMillis) {
