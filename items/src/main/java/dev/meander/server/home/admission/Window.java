@@ -118,6 +118,10 @@ public final class Window {
         return !stuck && invitations-- > 0;
     }
 
+    Failure refusal() {
+        return overloaded.get();
+    }
+
     public boolean hasLine() {
         return !line.isEmpty();
     }
