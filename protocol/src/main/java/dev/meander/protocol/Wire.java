@@ -38,11 +38,6 @@ public final class Wire {
     /** The cause of a write's return, once its request's patience has run out. */
     public static final String GROUND_SILENT = "ground_silent";
 
-    /** Those of a write for which a server, or a range's leader, has had no memory. */
-    public static final String WRITES_OVERLOADED = "writes_overloaded";
-
-    public static final String RANGE_OVERLOADED = "range_overloaded";
-
     /** That of a whole request which a server has had no time for. */
     public static final String SERVER_BUSY = "server_busy";
 

@@ -374,7 +374,7 @@ public final class Writer implements Lanes.Owner {
                     ready.add(pending);
                 } else {
                     pending.refusedBy = peer;
-                    if (pending.caller.isBulk() || outwaits(pending, failure)) {
+                    if (pending.caller.isBulk()) {
                         resend(pending);
                     } else {
                         lanes.refusedByHome(failure, cluster.loop.nanos());
@@ -391,15 +391,6 @@ public final class Writer implements Lanes.Owner {
                 delayed.add(pending);
             }
         }
-    }
-
-    /** One server's failure can fill the others' memory for writes. Those that they turn away meanwhile wait here. */
-    private boolean outwaits(PendingWrite pending, Failure refusal) {
-        String cause = refusal.getCause();
-        long now = cluster.loop.nanos();
-        return (cause.equals(Wire.WRITES_OVERLOADED) || cause.equals(Wire.RANGE_OVERLOADED))
-                && !cluster.overload.isShedding(now)
-                && now - pending.waitingSinceNanos < cluster.map.failover().electionNanos();
     }
 
     /** The home has no receipt of the write, and refuses every copy that has a fence. */

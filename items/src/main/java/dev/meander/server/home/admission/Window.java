@@ -118,10 +118,6 @@ public final class Window {
         return !stuck && invitations-- > 0;
     }
 
-    Failure refusal() {
-        return overloaded.get();
-    }
-
     public boolean hasLine() {
         return !line.isEmpty();
     }

@@ -1,15 +1,9 @@
 package dev.meander.server.home.admission;
 
-import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
-
-import dev.meander.server.base.Counters;
-import dev.meander.server.base.Overload;
 import dev.meander.server.config.Heap;
-import dev.meander.wire.Failure;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of one server's writes in progress. Writes for a queue that is late may fill only half of it, so
@@ -76,14 +70,9 @@ public final class WriteBudget {
                 || pendingBytes >= maxPendingBytes;
     }
 
-    /** Why no more writes are to wait for this window, or null. */
-    public @Nullable Failure refusal(Window window, Counters counters) {
-        if (window.isStuck()) {
-            return window.refusal();
-        }
-        return window.isLate() && isHalfFull()
-                ? Overload.refuse(counters, WRITES_OVERLOADED, "the server has too many late writes in progress")
-                : null;
+    /** Whether no more writes are to wait for this window. */
+    public boolean refuses(Window window) {
+        return window.isStuck() || (window.isLate() && isHalfFull());
     }
 
     public boolean isHalfFull() {

@@ -168,7 +168,7 @@ final class GroundTarget implements GroundLink.Waiter {
     /** Why no new write should wait for this range, or null. */
     @Nullable
     Failure admit() {
-        return caller.room.refusal(window, services.counters());
+        return caller.room.refuses(window) ? behind() : null;
     }
 
     private Failure behind() {

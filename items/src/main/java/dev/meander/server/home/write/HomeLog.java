@@ -69,7 +69,7 @@ final class HomeLog {
     /** Why this home takes no further write now, or null. */
     @Nullable
     Failure admit() {
-        return home.ground.room.refusal(window, home.services.counters());
+        return home.ground.room.refuses(window) ? behind() : null;
     }
 
     private Failure behind() {

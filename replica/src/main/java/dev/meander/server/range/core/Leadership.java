@@ -191,7 +191,7 @@ public final class Leadership {
         }
         if (!replica.account.mayPropose(unappliedBytes)) {
             return refusal(
-                    Failure.Code.OVERLOADED, Wire.RANGE_OVERLOADED, "has too many writes in progress (range_overloaded)");
+                    Failure.Code.OVERLOADED, "range_overloaded", "has too many writes in progress (range_overloaded)");
         }
         return null;
     }
