@@ -87,6 +87,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The gate](gate.md) | Peers first, and one fair queue for clients' requests, which are refused unparsed. Limits for a grant share one balance. |
 | [Admission](admission.md) | One rule replaces three: each finished write earns target / wait. Simulated p99 at three times capacity is 1.2 s, not 2.3. Credits from the receiver were built, and did worse. |
 | [One window for writes](one-window-for-writes.md) | Writes wait unlogged, so a server can refuse them once it knows an overload from a stall. It replaces that rule. An overloaded server no longer takes itself for a straggler. |
+| [What the windows leave](what-the-windows-leave.md) | Each older budget and pace was switched off, and most are still needed. A shorter wait for reads lost. A gateway narrows large reads beside another grant. |
 | [A client under overload](client-overload.md) | Start a bounded number of reads a pass: 57,400 done a second, not 34,900. [One retry budget](hedging-on-silence.md#one-retry-budget-one-failure-detector) replaced its separate ones, and [read overload](read-overload.md) lowered the bound. |
 | [Reads at three times capacity](read-overload.md) | A thread keeps at most 1,024 reads at the servers, which refuse after 50 ms. Eight runs of nine keep 90% of capacity; cold clients can still refuse calls. |
 | [The tail through a failure](tail-through-failures.md) | The causes were a hedge delay stuck at 250 ms and the burst of held writes. Frozen p99 fell from 16-27 ms to 11-18, and still often missed three times calm. |
