@@ -107,7 +107,7 @@ The real hosts took up to 72% of a machine, and two servers shared each. The mod
 
 - The failures were spread evenly over the load machines, so their cause was at the servers.
 - Of the 266 servers outside the zone, 19 logged a range without a leader, 1,449 times in all. Only one stepped aside, so rule D held.
-- Seven of the 19 have 1,264 of those lines. Two are the servers of the machine that lost 72% to its host, and three share ranges with them. The other two share ranges with a machine that lost 23 to 64% in all but two of the cut's first 12 seconds.
+- Seven of the 19 have 1,264 of those lines. Two are the servers of the machine that lost 72% to its host, and three share ranges with them. The other two share ranges with a machine that lost 35% over the cut's first 12 seconds, and up to 64%.
 - Their ranges had leaders again by second 140, while the zone was still away. In the model without the rules, such ranges stayed out until it returned.
 
 So with a zone away, a range is only as well as the worse of its two remaining machines. Fewer packets did not save one that had 1.4 cores left for two servers and their tunnel. Nothing moves replicas off such a machine while a zone is away.
