@@ -165,3 +165,10 @@ It is one run, and no machine is left out. The shares are means over the servers
 2. **A write is twice as slow as 0.6.0's was among 24,** though it is quicker on one machine. The pulse is gone, and everything that remains is a wait for a starved server. The hosts differ between the runs, so this is no comparison.
    Half of it is the rule that every reader applies a write before it is acknowledged. Dropping a slow reader sooner would trade that for more changes of lease.
 3. **Capacity is the clients'.** The servers used 36% of their machines at three times the peak.
+
+## The busy scene again
+
+58ee420b has no pulse, G1 in place of ZGC, and Reno on near links. [Performance](../docs/performance.md#busy) has its runs. At 260,000 a second, against [the build with streams](#with-streams) on another machine,
+query p99 fell from 10 to 12 ms to about 7, a write's median from 37 to 45 ms to 24 to 30, and the servers' CPU from 59 µs to 57.
+
+**At 108,000 a write's median was 7.1, 18 and 24 ms,** where that build had 7.8 twice. 0.6.0 varied as much, from 11 to 29, and the last three runs were all slow whichever build ran. That points to the machine's disk, but its syncs were not recorded, so a regression is not ruled out.
