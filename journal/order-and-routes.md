@@ -14,7 +14,7 @@ and its box says how early the route comes near it. So one branch and bound serv
 | **Each reply has the first N of the spans that it answers** | The client tiles the area as for any search, so notes, chases, hedges and cold ground needed no new rule. |
 
 A page cannot end inside a best-first search, since it has no key order. So a server takes its ranges in batches of 300,000 rows, and a page ends between two batches. If one batch takes far too long, or the rows exceed 8 MiB, the server gives up
-and the client reads all in pages. Without that, a route that passes one place 32,000 times could have held a range's lock for minutes, by estimate. The client still measures each row against every such pass.
+and the client reads all in pages. Without that, a route that passes one place 32,000 times could have held a range's lock for minutes, by estimate. The client still measures each row against every such pass, [in slices](testing-the-rebuild.md#what-broke-in-the-third-pass).
 
 The disk has no summaries, so cold ground is read whole. There are no pages of ranks: a cursor would have to hold the field's number too.
 

@@ -122,3 +122,80 @@ These were read from 41f234a3 to 12902c56. The parallel judge applies the same r
 `meander check --faults all,stopped-clock,wrong-clock` ran to its verdict on the servers of 41f234a3, for 35 minutes at a load of 60 to 150 on 32 cores. It judged 353,311 saved writes, and found no loss or wrong answer.
 Promise 4 was violated three times: two recoveries took over 30 s, and one error did not name `vouch`. The last did not recur on a quiet machine, and the other two have not been tried there.
 Judging its record of 1.9 GB on one thread had not ended after 3 minutes, which is why an earlier run seemed to hang. Answers, feeds and watches are now judged side by side.
+
+## The third pass: lookups, the standby, routes and Parquet
+
+A third model, which had written none of the code, tested builds from 7fe13f56b to about c1ac9b455. The machine's load was mostly 60 to 140 on 32 cores, so again only answers were judged. Most servers ran with the first compiler alone, and the histories
+have only tens of writes a second, or at best a thousand. No acknowledged write was lost, and no server gave a wrong answer.
+
+| Test | Size | Result |
+|---|---|---|
+| `meander check`, in short runs on eight cores, one with `--standby` | All 37 faults in 7 runs; 330,561 writes and 141,251 searches in the 6 that ended their load | Held, with the two exceptions below. |
+| Lookups in pages, partial exports, orders and routes, each judged against the items' histories. Writes came through gateways of both releases, amid builds, removals, drops, expiry and splits. | 30 kills, pauses and wipes; 21,552 writes, 3,027 lookups, 83 builds, 45 exports, 799 orders and 799 routes | Held |
+| The same lookups after an import that raced with two builds, a restore under another name, and `recover` | 4 runs, of which 3 had a recovery. Only the last had hints in its entries. | Held. No entry was left after the layers were dropped. |
+| Entries in searches, counts and grids, through both releases | 1,040 calls | None showed. |
+| A standby's items, versions and lookups against `complete_until`; then a gap, the loss of the source, and a promotion that was killed and run again | 4 runs, 18 faults of either cluster, 27 mirrors killed or paused, 72 drops, 2,382 readings of a whole layer | Held. `if_version` worked on, and an old request key got `outcome_unknown`. |
+| Other commands at a standby: `restore`, `import`, `backup`, `archive`, a drop of `meander-restore`, and a standby of the standby | Single calls | None opened it to writes. |
+| Grants with indexes, lookups, routes, mirrors and promotions, over TLS | Single calls | As documented |
+| Orders and routes against brute force: poles, the antimeridian, ties, 64-bit numbers. Lookups of such values under 13 forms of condition, against searches. | 500 searches; 214 lookups, and 241 that were refused | Held |
+| Parquet to and from pyarrow, DuckDB and GeoPandas | Round trips, and 29 foreign, edited or damaged files | Three were misread, below. |
+| A flood of batches into an indexed layer, across a kill and a pause | 180,000 writes, of which 40,279 took effect | Each saved one was found, and no refused one. |
+| A late drop beside a later put; cursors past three restores of disks | 120 pairs; 1,193 cursors, of which 399 stood for undone changes | No put was undone, though 4 were refused. All 399 expired, and so did 8 others. |
+
+One run of `check` could not add its seventh server, since the port was taken by something unknown, and counted that against promise 4. That fault held when it was run again.
+The run with `snapshots`, `close-snapshots` and `too-much-data` was stopped for time under load, so promise 1 is unjudged for those. Its record gives nine violations, all of its last 0.2 s, whose writes in flight it lacks.
+
+### What broke in the third pass
+
+| Bug | Since |
+|---|---|
+| A Parquet file whose primary geometry was `door`, and which also had a column `geometry`, was imported at the positions of the latter. GeoPandas writes that after `set_geometry`. | The primary one counts. |
+| A duration of pandas in `ttl_s` was read as seconds, so a second became 11 days or 31 years. | Such a row is bad. Other writers' durations still cannot be seen. |
+| An export whose points had been edited with pyarrow was imported at its old `lat` and `lon`, without a word. | A point that differs from them is no longer hidden, so it is treated as in any other file. Not tried again. |
+| A route that passes one place thousands of times held up its gateway, which measured each row against every pass in one go. | Rows are measured in slices (`RouteRows`). |
+
+For the last, 30,000 items lay under a star of long edges, and four callers made gets through the same gateway. Each figure is of one run on shared cores.
+
+| Vertices, and limit | The slowest get before, ms | After | After, with both compilers |
+|---|---|---|---|
+| 2,000; 10,000 | 4,485 | 1,400 | 183 |
+| 2,000; 20,000 and an order | 5,525 | 66 | 85 |
+| 32,000 along one line; 5 | 2,040 | 1,645 | 115 |
+| 32,000; 10,000 | Failed after 15,000 | Not run | Not run |
+
+What remains is probably the servers': one ranked batch may measure 8 million edges before it gives up. The search itself is no quicker, and with 32,000 vertices it had no answer after 40 s. A limit on crowding, as polygons have, was not built.
+It would refuse the track of a parked vehicle, however few items lie there.
+
+Also open:
+
+- `restore` and `import` at a standby printed "0 items" for the 15 s that they were given, and did not say why.
+- One standby's lag grew to 38 s while its mirror was killed every 3 to 10 s and its servers failed in turn. In another run the first copy never ended under those kills. A mirror saves nothing within a page, and a page may have several drops, which is the likely cause.
+- In the flood, 21% of the writes ended as `outcome_unknown`, on servers that were cold and starved. So the window's promise of a second or two was not tested fairly.
+- GeoArrow's own encoding of polygons gives bad rows, with a message about lists of items.
+- An export with `--fields-as-columns` whose fields have names such as `latitude` or `crs` needs options to be imported again, unless it is Parquet.
+
+Reading the seven rules of the entries and the five of the mirror gave no history that breaks one. Not tried: a recovery of either cluster under a mirror, and loss of power.
+
+### Changes to existing tests, third pass
+
+These were read from 12902c56 to 58ee420ba, along with most of `bench peers`. No promise of 0.6.0 was weakened. Of the new ones, a lookup may now also ask its items' homes and former ground.
+The promise of a promoted cluster's versions gained its exception for a clock that was ten years ahead.
+
+| Test | How it is looser or different |
+|---|---|
+| `AdmissionTest`, now part of `WindowTest` | Two cases had lost their check that the queue was late, and one case had gone. All three are back. The known issue's case now must pass. |
+| The simulator's lookups | Any "needs an index" was excused, so an index could have vanished unseen. A rule now forbids that after an acknowledged build. |
+| `bench peers --mix` | The peers' answers were decoded within the timed call, and Meander's only when sampled. Now all are. A ceiling still takes the better of two runs, and has no bound on writes' latency. |
+| `bench peers` | Its trials of moves, pages and the nearest N are gone, and with them the check that a move had arrived. The mix checks moves and the nearest N. |
+| `bench ranks` | It does not check the order along a route, and allows `along_m` to be off by the route's width. `check` does both. |
+| `LaggingSurvivor` | A replica that has left its range no longer counts as surviving ground. So a recovery may lose more, which is right. |
+| `TieRules` | It skips searches with an order. A third of the check's sorted searches now have an order or a route, so fewer test the plain ones. |
+| `UpgradeScenarioTest` | It checks the notice throughout, but no longer that the notice outlasts the problems. |
+| `OutageScenarioTest` | It stops the background writes, and keeps the write from the third replica. That makes its state certain, and leaves out the case in which the third has the write. |
+| `Rig` | `range.hot-writes` is 150 again, and a stopped check ends its commands. |
+| `RedisShard` | Sound. Its writes wait up to 5 ms for a batch, which the manual says. |
+| `SharedAddressScenarioTest`, `DoubtfulRowsScenarioTest`, `LaggingHomeScenarioTest` | Smaller pieces of a copy, and exact moments for their faults, so that they still reach their rules. |
+| `Version4ShapesTest` | A get of a shape by 0.6.0 must now be refused, where it had to give a point. |
+| `LateSearchCostTest`, `ImportScenarioTest` | Stricter: known issues must now pass. |
+| `Result` | A bench's file with a missing member is no longer refused for that alone. |
+| Deleted with their code | Tests of huge pages, of the choice of ZGC, of the stretching pulse, and of hot ranges on larger machines. No test now says which collector a server gets. |
