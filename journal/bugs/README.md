@@ -175,6 +175,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [After `upgrade`, the old command line could neither take snapshots nor vouch](an-old-command-line-could-not-snapshot.md)
 - [An old cursor never expired](an-old-cursor-never-expired.md)
 - [An export by 0.6.0 had shapes as points](an-old-export-had-shapes-as-points.md)
+- [A recovery took a piece of a shape for its item](a-piece-passed-for-its-item.md)
 - [Servers obeyed the `recover` of 0.5.0 until the upgrade](an-old-recover-runs-before-the-upgrade.md)
 - [An older copy lent for a bad block, though a newer one was at hand](an-older-copy-lent-for-a-bad-block.md)
 - [An outage of 12 s ended a browser's watch for good](an-outage-ended-a-browsers-watch.md)

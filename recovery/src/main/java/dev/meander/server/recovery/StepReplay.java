@@ -47,7 +47,7 @@ final class StepReplay {
         for (Change step : command.getSteps().getStepsList()) {
             if (step.hasPatch()) {
                 addPatch(ground, step, steps);
-            } else if (!step.hasCheck() && !step.hasShapeStep() && !sendsOffSpare(step)) {
+            } else if (!step.hasCheck() && !sendsOffSpare(step)) {
                 addWhole(step, steps);
             }
         }

@@ -66,9 +66,9 @@ final class Tail {
                 absorbed.add(right);
                 commands.add(command);
             } else if (command.hasSteps()) {
-                // A recovery has all indexes built anew.
+                // A recovery has all pieces of shapes and all indexes made anew. Their steps must not pass for items.
                 List<Change> steps = PackedItems.unpack(ChangeRecords.toWire(command.getSteps())).stream()
-                        .filter(step -> !IndexEntries.isEntry(step.getName()))
+                        .filter(step -> !step.hasShapeStep() && !IndexEntries.isEntry(step.getName()))
                         .toList();
                 commands.add(command.toBuilder()
                         .setSteps(command.getSteps().toBuilder()

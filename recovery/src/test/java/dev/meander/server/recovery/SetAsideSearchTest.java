@@ -36,7 +36,9 @@ class SetAsideSearchTest {
         Change patch =
                 step(1, 20).setPatch(Patch.newBuilder().setKeepValue(true)).build();
         Change check = step(1, 30).setCheck(ByteString.EMPTY).build();
-        assertThat(search(List.of(put, patch, check), Key.FIRST).getFoundList()).containsExactly(put);
+        Change piece = step(1, 40).setShapeStep(ByteString.EMPTY).build();
+        assertThat(search(List.of(put, patch, check, piece), Key.FIRST).getFoundList())
+                .containsExactly(put);
     }
 
     @Test
