@@ -84,6 +84,26 @@ class GrantsTest {
     }
 
     @Test
+    void aLookupTakesTheRightToReadItsLayerAndAnIndexThatToDropIt() throws Exception {
+        grant("trams", "read,write");
+        as("trams", "put", "t1", 1, 2, "--layer=trams", "--field=line=7").ok();
+        as("trams", "index", "create", "trams", "line").exits(Exit.UNAUTHORIZED, "drop");
+        assertThat(http("trams", "PUT /v1/layers/trams/indexes/line {}")).startsWith("403");
+        as("write", "index", "create", "trams", "line").ok();
+
+        assertThat(as("trams", "lookup", "trams", "--where=line=7").ok().out()).contains("t1");
+        assertThat(http("trams", "GET /v1/layers/trams/items?where=line=7"))
+                .startsWith("200")
+                .contains("t1");
+        as("trams", "lookup", "secret", "--where=line=7").exits(Exit.UNAUTHORIZED, "secret");
+        assertThat(http("trams", "GET /v1/layers/secret/items?where=line=7")).startsWith("403");
+        as("trams", "index", "list").exits(Exit.UNAUTHORIZED, "");
+
+        as("write", "index", "drop", "trams", "line").ok();
+        as("write", "drop", "trams").ok();
+    }
+
+    @Test
     void aConditionOnShapesTakesTheRightToReadTheirLayer() throws Exception {
         grant("scooters", "read,write");
         as("scooters", "put", "s", 1, 2, "--layer=scooters", "--outside=secret").exits(Exit.UNAUTHORIZED, "secret");
