@@ -60,9 +60,12 @@ These runs had one server in each cluster, all on 8 cores of a busy machine, wit
 I had expected the last to be the best, as it makes fewer round trips. But a client's windows for writes are made for a short link. So the manual puts the mirror in the standby's region.
 With three servers in the source, those 8 cores could not carry the load itself, and the lag reached 1.7 to 4.3 s.
 
+[The manual](../docs/standby.md#speed) has two runs on 32 idle cores. The aim was under a second at 80,000 writes a second. The median meets it in both, and the worst sample only in one. In the worse run the source's own write p99 was 153 ms, against 52.
+
 A call without its second round would not help: its time could then be credited only by the next call.
 
 ## What went wrong
 
 - Running the runbook showed that a mirror whose source is dead never learnt of the promotion, since only a save told it. Every test had promoted beside a living source. It now asks once a second.
-- In the first run of `meander check --standby`, the machine was so short of processor time that the source was unavailable for minutes, and one standby got no whole copy within the check's two minutes. That counted as a violation. No item was wrong.
+- In the first run of `meander check --standby`, the machine was so short of processor time that the source was unavailable for minutes, and one standby got no whole copy within the check's two minutes. That counted as a violation. No item was wrong. On 8 cores of its own, a run with 12 faults promoted seven standbys, and all held.
+- In one of the two runs on 32 cores, 83,814 calls of the peak's mix failed in the 8 s with the mirror. Query p99 was the timeout, and write p99 0.3 s. The script kept no logs, so I cannot say whether the mirror had a part in it.

@@ -118,19 +118,19 @@ class GrantsTest {
 
     @Test
     void anAdminsBackupHasTheGrantsAndBringsThemBackOnlyWhenAsked() throws InterruptedException {
-        grant("ferries", "read");
+        grant("gondolas", "read");
         Path whole = dir.resolve("with-grants");
         Path plain = dir.resolve("without-grants");
         as("admin", "backup", whole).ok();
         assertThat(as("read", "backup", plain).ok().err()).contains("Grants are left out");
-        as("admin", "credentials", "revoke", "ferries").ok();
+        as("admin", "credentials", "revoke", "gondolas").ok();
 
         as("admin", "restore", plain, "--grants").exits(Exit.INVALID, "holds no grants");
         as("write", "restore", whole, "--grants").exits(Exit.UNAUTHORIZED, "");
-        assertThat(as("admin", "credentials", "grants").ok().out()).doesNotContain("ferries");
+        assertThat(as("admin", "credentials", "grants").ok().out()).doesNotContain("gondolas");
 
-        assertThat(as("admin", "restore", whole, "--grants").ok().out()).contains("Added the grants ferries.");
-        while (as("ferries", "layers").status() != Exit.OK) {
+        assertThat(as("admin", "restore", whole, "--grants").ok().out()).contains("Added the grants gondolas.");
+        while (as("gondolas", "layers").status() != Exit.OK) {
             Thread.sleep(100);
         }
     }

@@ -149,7 +149,8 @@ final class Authorization {
         boolean lists = request.getCountLayers() || !(byName || countsOne || request.getCountItems());
         List<String> layers = new ArrayList<>(request.getOnlyLayersList());
         if (request.getSurvey()) {
-            return caller.mayNot("survey the cluster");
+            // It names layers of any grant.
+            return caller.whyNot(Right.READ, List.of());
         }
         if (lists && layers.isEmpty()) {
             return caller.whyNot(Right.READ, layers);
