@@ -85,22 +85,22 @@ class GrantsTest {
 
     @Test
     void aLookupTakesTheRightToReadItsLayerAndAnIndexThatToDropIt() throws Exception {
-        grant("trams", "read,write");
-        as("trams", "put", "t1", 1, 2, "--layer=trams", "--field=line=7").ok();
-        as("trams", "index", "create", "trams", "line").exits(Exit.UNAUTHORIZED, "drop");
-        assertThat(http("trams", "PUT /v1/layers/trams/indexes/line {}")).startsWith("403");
-        as("write", "index", "create", "trams", "line").ok();
+        grant("cabs", "read,write");
+        as("cabs", "put", "t1", 1, 2, "--layer=cabs", "--field=line=7").ok();
+        as("cabs", "index", "create", "cabs", "line").exits(Exit.UNAUTHORIZED, "drop");
+        assertThat(http("cabs", "PUT /v1/layers/cabs/indexes/line {}")).startsWith("403");
+        as("write", "index", "create", "cabs", "line").ok();
 
-        assertThat(as("trams", "lookup", "trams", "--where=line=7").ok().out()).contains("t1");
-        assertThat(http("trams", "GET /v1/layers/trams/items?where=line=7"))
+        assertThat(as("cabs", "lookup", "cabs", "--where=line=7").ok().out()).contains("t1");
+        assertThat(http("cabs", "GET /v1/layers/cabs/items?where=line=7"))
                 .startsWith("200")
                 .contains("t1");
-        as("trams", "lookup", "secret", "--where=line=7").exits(Exit.UNAUTHORIZED, "secret");
-        assertThat(http("trams", "GET /v1/layers/secret/items?where=line=7")).startsWith("403");
-        as("trams", "index", "list").exits(Exit.UNAUTHORIZED, "");
+        as("cabs", "lookup", "secret", "--where=line=7").exits(Exit.UNAUTHORIZED, "secret");
+        assertThat(http("cabs", "GET /v1/layers/secret/items?where=line=7")).startsWith("403");
+        as("cabs", "index", "list").exits(Exit.UNAUTHORIZED, "");
 
-        as("write", "index", "drop", "trams", "line").ok();
-        as("write", "drop", "trams").ok();
+        as("write", "index", "drop", "cabs", "line").ok();
+        as("write", "drop", "cabs").ok();
     }
 
     @Test
