@@ -172,3 +172,14 @@ It is one run, and no machine is left out. The shares are means over the servers
 query p99 fell from 10 to 12 ms to about 7, a write's median from 37 to 45 ms to 24 to 30, and the servers' CPU from 59 µs to 57.
 
 **At 108,000 a write's median was 7.1, 18 and 24 ms,** where that build had 7.8 twice. 0.6.0 varied as much, from 11 to 29, and the last three runs were all slow whichever build ran. That points to the machine's disk, but its syncs were not recorded, so a regression is not ruled out.
+
+## Overload, in turns with 0.6.0
+
+24 servers of half a core and 48 clients were offered 175,000 calls a second for 20 s, after only 40 s of warming, and then 35,000. The build is f8140775. The pause that was to follow ran past the time limit in all six runs.
+
+| | 0.6.0 | f8140775 |
+|---|---|---|
+| Goodput a second | 13,115; 19,185; 40,403 | 50,710; 38,340; 66,998 |
+| Failing afterwards, s | Over 12 in all three | 4; **over 12**; 3 |
+
+An earlier build of the same day carried 72,000 to 77,000 on warmer servers, so G1 and the compiler's lower priority are not cleared.

@@ -10,3 +10,7 @@ The other 8,662 traced searches kept the promise. Two guesses are untested:
 - The restarted n5 gave the client routes from its disk.
 
 The record has the servers that a search contacted, but not the routes that it used, so it cannot tell them apart.
+
+## Again
+
+The same test failed the same way at f8140775, so in two full runs of three. This time a search along a route, at second 55.8, contacted n5 for ground that n1, n2 and n3 held. Both searches were ranked ones, which are a small share of all. So look first at how those choose their servers, and at what `meander check` takes for their covering.
