@@ -311,3 +311,21 @@ One wrong signal showed. Five seconds into the restart of all, a status that cal
 2. A client among 400 servers pays for sparse links. That, and not the servers, bounds this cluster at 3.4 times the peak.
 3. Time a zone's cut on the same machines with 0.6.0 and with this build, among about 100 servers.
 4. Try an import on 400 servers for two minutes before planning a run around it.
+
+## Zones, repair, and a thousand servers
+
+Written before the runs.
+
+**On 96 servers,** shaped like the 400 and with a quarter of their load machines:
+
+1. Is the new code worse than 0.6.0 through a zone's cut and restart, and in an import, or were the hosts worse? Both builds run on the same machines. One machine cannot cut a network, and does not have its hosts take half of a few servers' time.
+2. Do the mends that follow from it hold there?
+
+**On 24 full servers:** how long do repair and a restart of all take since they were changed?
+
+**On 1,000 servers,** which have so far run only in the simulator:
+
+3. Do they form a cluster, lay out an import and take it?
+4. What does an operation cost there, and how busy is the control range's leader?
+
+At most 2,048 cores can be had, and the 400 used 1,600. So each of the 1,000 gets 1.5 cores in place of 2.5, and the load rises in held steps, since the machines may give before the peak.
