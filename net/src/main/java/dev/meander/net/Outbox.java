@@ -125,12 +125,14 @@ final class Outbox {
         } else if (!awaitsDrain) {
             awaitsDrain = true;
             long before = handedBytes;
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
-                    .addListener(sent -> loop.defer(() -> {
-                        awaitsDrain = false;
-                        sentBytes = Math.max(sentBytes, before);
-                        onChange.run();
-                    }));
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(sent -> {
+                // At once, since this pass may yet send more and count it.
+                sentBytes = Math.max(sentBytes, before);
+                loop.defer(() -> {
+                    awaitsDrain = false;
+                    onChange.run();
+                });
+            });
         }
         return handedBytes - sentBytes;
     }
