@@ -1,6 +1,6 @@
 package dev.meander.protocol;
 
-/** The two things that are versioned apart, and what this build has of each. docs/upgrades.md says how they change. */
+/** The two things that are versioned apart, and what this build has of each. The package's notes say how they change. */
 public enum Protocol {
     /** What clients and gateways ask of servers. Each link agrees on its own version. */
     CLIENT("the client protocol", new Versions(4, 5)),

@@ -3,7 +3,7 @@ package dev.meander.server.config;
 /**
  * How a server divides its heap. Ranges get {@code memory.mb}: their rows, their logs and their pending changes. The rest
  * is for the collector, and for the queues on the way to and from them. Each limit is a total for the whole server,
- * unless it names one range. {@code docs/storage.md} says what happens when each is spent.
+ * unless it names one range. The package's notes say what happens when each is spent.
  */
 public record Heap(long bytes) {
     public static final Heap OF_THIS_PROCESS = new Heap(Runtime.getRuntime().maxMemory());

@@ -30,5 +30,31 @@
  * <p><em>Being late is not being broken.</em> A hedge or a relay goes only to a server that has been prompt, and spare pings
  * stop while any is late ({@code ExtraRequests}). Otherwise, when all are late, each one's silence would bring more work
  * to the others, who would fall silent in turn.
+ *
+ * <h2>A server that fails</h2>
+ *
+ * <p>A server is <em>silent</em> while it owes a reply to a read or a ping and sends not a byte, so a large answer is
+ * no evidence against it. The <em>allowed silence</em> is twice the time in which 98% of small answers come, and at
+ * least 2 ms, or 25 ms for a later page. No read is hedged before twice its server's usual delay.
+ *
+ * <ul>
+ *   <li><b>A server is silent for longer than allowed, or answers later reads and leaves one for four times as
+ *       long:</b> Hedges: asks another replica too, unless that is just as silent or has lately been late, and cancels
+ *       the loser. Replies that come all the same may add 2% to the bytes; past that there are no hedges.
+ *   <li><b>Its silence or its usual delay is past the allowed silence:</b> Sends new reads elsewhere, and pings it
+ *       after every fourth of them until it is fast again.
+ *   <li><b>It is silent for 200 ms, and for three times its usual delay:</b> Moves the reads that wait on it, whatever
+ *       the budget.
+ *   <li><b>It is silent for 500 ms, or refuses connections:</b> Sends it only pings, and takes its writes to the next
+ *       leader. If it still leads and a server that is prompt reaches it, they go through that one.
+ *   <li><b>It says that it is loading, catching up or stopping:</b> Reads there only what no other replica serves.
+ *   <li><b>It has been ready for under 20 s since a restart:</b> Sends it only copies of reads, and drops the replies,
+ *       so that its code gets compiled. It gets real ones where fewer than two other replicas are fit.
+ *   <li><b>All replicas of a range are loading:</b> Tries two reads a second, first where that range is loaded first.
+ *       The others wait, and count against {@code maxReads}.
+ *   <li><b>No replica of a range has a lease:</b> One read at a time goes round the replicas, at least five times a
+ *       second, and the others wait until one succeeds.
+ *   <li><b>A home has no leader:</b> Looks for one with a single write, and holds the others.
+ * </ul>
  */
 package dev.meander.client.internal.routing;
