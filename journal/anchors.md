@@ -80,3 +80,10 @@ Building it showed three things that the design lacked:
 ## The model that stays
 
 `MoveModelTest` checks the protocol that ships, without anchors: see [testing](../docs/testing.md#the-model-of-a-move). Queries, retries and a deposed leader are explored in three separate searches, which keeps it to 4 s.
+
+## The size of the model
+
+| Keys, writes | States with a query | With a chase from an old note | With retries | With a deposed leader | Time |
+|---|---|---|---|---|---|
+| 2, 2 (the default) | 7,608 | 4,670 | 21,357 | 9,506 | 4 s |
+| 3, 3 | 348,811 | 176,931 | 946,884 | 207,486 | 35 s |

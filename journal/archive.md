@@ -71,5 +71,20 @@ program that holds a version from after that time gets a conflict, and a cache i
 
 ## Figures
 
-[The manual](../docs/archive.md#speed) has them. The cost to the servers is within the noise of three runs. A range that records used to be applied while the loop waited, since all ranges share the history. Its records now wait for
+Measured on 8 cores of a busy virtual machine with 32 AMD EPYC cores: five for three servers, and three for the command. Values have 100 bytes, and times include the start of Java. `bench/measure archive` has the same steps.
+
+| One process | |
+|---|---|
+| Reads a backlog of 3 million changes | 450,000 a second, on 1.4 cores |
+| Reads a base of 4 million items | 370,000 a second |
+| Restores 7 million items, of which 3 million are changes | 159,000 a second. A backup of the same takes 221,000. |
+
+| The servers' CPU for each call, three runs | Without an archive | With one |
+|---|---|---|
+| 30,000 writes a second | 129, 122 and 117 µs | 127, 119 and 120 µs |
+| The peak's mix, 20,000 calls a second | 178, 163 and 173 µs | 175, 176 and 176 µs |
+
+Shares on several machines have not been timed. Each share has the servers read all their history, and all the ground for its base.
+
+The cost to the servers is within the noise of three runs. A range that records used to be applied while the loop waited, since all ranges share the history. Its records now wait for
 the end of the job. That gain is not measured: it needs servers of more cores than the runs had. The base was timed before its reads overlapped its writes, which had taken a quarter of its time.

@@ -55,3 +55,21 @@ The first default was a quarter of the cores. A whole, quiet 32-core machine wit
 So a backup takes two. The aim was 2 million a second with p99 at most doubled: two threads meet the second half, and neither meets the first.
 Two threads give 500,000 a second each, which fits the command's own CPU being the limit. What limits eight was not profiled; they wrote 317 MB a
 second, synced, and were the servers' first backups. Four were not tried there. The restore, with eight threads, ran at 356,000 a second.
+
+## Figures
+
+These are of the backup that reads as [an export](export.md) does.
+
+One run of `bench/measure backup`, on a virtual machine with 32 AMD EPYC cores: 9 servers, 10 million items, and a backup of 1.7 GB.
+The backups ran beside 5,000 queries a second.
+
+| | Items a second | Query p99 |
+|---|---|---|
+| No backup | | 2.4 ms |
+| `backup` | 1,536,000, 1,667,000 and 1,656,000 | 4.8 ms |
+| `backup --threads 8` | 1,679,000, 2,070,000 and 2,305,000 | 11.5 ms |
+
+With three servers and 8 million items, on a machine whose host was short of CPU, `backup` gave 1,419,000 a second, and 558,000 with the runs kept out of the page cache
+(`bench/measure export`). In a separate run, the 10 million were restored at 356,000 a second, with the layout and without the check.
+
+Shares on several machines have not been timed.

@@ -42,6 +42,22 @@ in one cell whose rows mostly match is not decoded, and homes log their finished
 The aim was 10 ms for a tile over a million items. It is met only with few cells and no writes. The work alone is far less, so the rounds and the wait for writes should be next: counts that
 overlap could share their rounds, as watches do, and a home could say what is done without logging it.
 
+### Through a gateway
+
+A million items in one city, on three servers and a gateway that share 8 cores of a busy machine, with one HTTP caller. The times are the median and the 99th percentile, in ms.
+
+| Call | Items | Reply | No writes | 4,800 moves a second |
+|---|---|---|---|---|
+| Tile of zoom 4 | 1,000,000 | 105 bytes | 8.7, 15 | 26, 64 |
+| The same with `where=battery>30` | 690,000 | 105 bytes | 15, 24 | 56, 85 |
+| Tile of zoom 8 | 486,000 | 2.7 kB | 12, 19 | 29, 69 |
+| Tile of zoom 12 | 70,000 | 16 kB | 9.6, 20 | 34, 79 |
+| Tile of zoom 17 | 119 | 4.2 kB | 4.4, 9.3 | 2.9, 7.4 |
+| Grid of zoom 13 | 1,000,000 | 25 kB | 15, 23 | 32, 66 |
+| `/v1/count` of the same box | 1,000,000 | | 194, 202 | 213, 261 |
+
+Under writes, a large count also waits for those that were under way when it began.
+
 ## Traps
 
 - A home logs "done" with its next write, or after a quiet second. So a count just after a lone write would wait that second. `log_done` asks for the entry at once.

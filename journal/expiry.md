@@ -82,3 +82,12 @@ This follows from the count in one simulated home, and was not run at that size.
 - Uptimes and wall clocks that all gain alike make an item early. No machine can see that. Two fast clocks [did so too](bugs/two-fast-clocks-expired-items-early.md), while the median gave the rate.
 - Deadlines that 0.3.0 stored have only wall clocks to go by, once, at the first start.
 - A deadline that was written to the ground by a stale shared time, and whose home is then lost with every copy that knew of the leap, is taken as it stands. `HomeTimeScenarioTest` shows that.
+
+## Many at once
+
+A delete costs about as much as a put: 200,000 items that fell due together were gone after 6 to 11 s, on three servers that shared four
+cores. A server runs up to 8,192 of these deletes at a time. Where writes wait over 125 ms it keeps just ahead of the clients' rate, and so
+takes up to half of an overloaded range. These deletes count towards no split or move.
+
+A write with `ttl_s` takes one more round trip between the servers of its home. It needs no other range, except in the first seconds of a
+new cluster. A home that has items with `ttl_s` and no writes logs one entry every 10 s.

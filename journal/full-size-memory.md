@@ -131,3 +131,17 @@ does not fit sweeps as eagerly as before. That column alone, within ten minutes:
 | Before | 0 | 5.1 / 36 | 1,378 |
 | Lazy sweeps, the second run on G1 | 0; 6,139; 1,109 | 18 / 218; 75 / failed; 61 / failed | 1,994; 2,615; 2,778 |
 | Eager where memory is short, on ZGC | 0; 0 | 5.1 / 39; 5.3 / 42 | 1,548; 1,643 |
+
+## The sizing of 0.5.0
+
+This was the manual's table for 2 billion items with 144 bytes of id and value each, at 380,000 operations a second.
+
+| | Measured | On each of 400 servers |
+|---|---|---|
+| Copies | 3 of each item | 15 million |
+| Memory | 247 bytes a copy, home included, with UUIDs for ids and values of 131 bytes | 3.7 GB. A machine of 8 GB gives ranges 4.4 GB by default, which keeps up to 16 million such copies in memory. |
+| Disk | About 400 bytes a copy (one server, at b19fde8), and [up to 2.3 times the rows](../docs/storage.md#space) while files merge | 6 GB in use; allow 15 GB, and half as much again to take over a dead neighbour's ranges |
+| CPU | In the JVM, about 570 µs an operation among 400 servers at that peak, where next to nothing is batched | Over half a core, and as much again for a costly virtual network. Allow half as much again for the loss of a zone. |
+| Network | About 4.6 packets sent for an operation by the servers, and 3.3 by the client, among 400 servers. The bytes are of three servers on code older than f69473f. | 6 to 14 MB/s out, in some 4,400 packets a second each way |
+
+With two and a half cores each and a costly virtual network, the machines were 54% busy at the peak, and 64% at 1.5 times that.

@@ -330,7 +330,7 @@ in its first load, before any restart, 639 calls failed, the first as `overloade
 | Strangers, 2.5 s into an earlier run | The check's. Its first status already counted a move, and the two searches asked the three servers from before it, and then the new one. | A move before the first status excuses a stranger for 10 s, as any other former owner is. |
 | Second versions | The check's. A write in doubt was seen without its value, lost with the disks, and finished after `recover` with a new version. The judge knew only the later version. | Such a write may have had another version before the loss. Both records then had no wrong answer. |
 | Failed gets | A home with a leader and a majority answered `misrouted` for seconds, most likely while it waited for room to load. | Homes are read by the row. It did not recur. |
-| Replaced copies | The system's, and a [stated limit](../docs/recovery.md#disk-snapshots). Four disks were copied within 1.03 s. One was proved old, and the other three passed for a loss of power and served. From the end of `recover`, all answers were right. | No rule. Gaps that short had just been added to `snapshots`, and are now the fault `close-snapshots`, outside `all`. |
+| Replaced copies | The system's, and a [stated limit](../docs/snapshots.md). Four disks were copied within 1.03 s. One was proved old, and the other three passed for a loss of power and served. From the end of `recover`, all answers were right. | No rule. Gaps that short had just been added to `snapshots`, and are now the fault `close-snapshots`, outside `all`. |
 | Failed searches | With `reads.followers=0` only the leader answers, and searches do not go around a broken link to it. | Nothing; `client-link` fails with that setting. |
 | A refused delete | Beside a broken link a probe was refused as `overloaded` (`writes_ground_behind`). With so little memory a tenth of the writes then took over 1.6 s, so most likely the range was behind; it was not proved. | Nothing |
 

@@ -49,3 +49,8 @@ The goal of two minutes at that size has not been measured. With more than three
 - *The filter must read a home's pending changes again after its rows.* A read begins with a checkpoint, so both are of one moment.
 - *A recovery that has revived nothing has nothing to narrow.* The control range is not marked as revived, so its loss alone first took the whole comparison.
 - *A hold that lasts a moment is like a long one.* A reviewing model found that a home's leader could outlive a hold shorter than its tick, and leave an item stuck. Any hold now ends it (66b61680).
+
+## Twelve servers
+
+With twelve servers on three shared cores, bringing back one ground range took 24 s among a million items, and 34 s among ten million.
+In the larger run, 0.5% of the puts made during the comparison were refused, which is the lost range's share.

@@ -75,3 +75,9 @@ The simulator made no detours from such pauses alone, so its test cuts a link as
 `-XX:+ExitOnOutOfMemoryError` always exits with 3, which is the code for "no such item". `-XX:+CrashOnOutOfMemoryError` would leave a
 crash report in the user's folder, and renumbering would break scripts. So commands kill themselves from `-XX:OnOutOfMemoryError`, which
 gives 137. Servers keep 3, where it has no other meaning.
+
+## What timing costs
+
+Timing a query costs a server 70 ns, or 190 ns
+while four threads do nothing else (`mvn test -pl launch -am -Dsurefire.failIfNoSpecifiedTests=false -Dtest=CallMetricsTimings`, on a virtual
+machine with 32 AMD EPYC cores).

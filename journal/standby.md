@@ -60,9 +60,31 @@ These runs had one server in each cluster, all on 8 cores of a busy machine, wit
 I had expected the last to be the best, as it makes fewer round trips. But a client's windows for writes are made for a short link. So the manual puts the mirror in the standby's region.
 With three servers in the source, those 8 cores could not carry the load itself, and the lag reached 1.7 to 4.3 s.
 
-[The manual](../docs/standby.md#speed) has two runs on 32 idle cores. The aim was under a second at 80,000 writes a second. The median meets it in both, and the worst sample only in one. In the worse run the source's own write p99 was 153 ms, against 52.
+[The figures](#figures) are of two runs on 32 idle cores. The aim was under a second at 80,000 writes a second. The median meets it in both, and the worst sample only in one. In the worse run the source's own write p99 was 153 ms, against 52.
 
 A call without its second round would not help: its time could then be credited only by the next call.
+
+## Figures
+
+Two runs of `ITEMS=1000000 bench/standby`, on a virtual machine with 32 AMD EPYC cores. Each cluster has three servers on 12 cores, and a proxy puts 80 ms of round trip between the mirror and the source. It loses no packet and limits no rate.
+Both runs ended with the same items in both clusters.
+
+| The source's load | Lag: median | 90th percentile | Worst | The mirror's cores |
+|---|---|---|---|---|
+| The peak's mix, 80,000 calls a second | 0.39 and 0.40 s | 0.52 and 0.57 s | 0.62 and 0.72 s | 0.1 |
+| 80,000 writes a second | 0.52 and 0.69 s | 0.67 and 1.08 s | 0.89 and 1.41 s | 0.3 |
+| The same, in the first seconds after the first copy | 0.58 and 0.72 s | 0.86 and 1.41 s | 1.33 and 1.77 s | 0.4 |
+
+| The source, under the peak's mix | Before the mirror | With it | After it |
+|---|---|---|---|
+| The servers' CPU for each call | 102 µs | 99 µs | 95 µs |
+| Query p99 | 3.6 ms | 4.6 ms | 4.3 ms |
+| Write p99 | 17 ms | 20 ms | 14 ms |
+
+That table is of the run with the smaller lag. In the other, 13% of the mix's calls failed while the mirror ran, and queries waited until their timeout. The cause is [not known](../docs/known-issues.md#outages-refusals-and-wrong-signals).
+
+The first copy of the million items took 13 and 15 s. A mirror is one process, so at that rate 2 billion items take about 8 hours, and the source must keep its changes for as long. The link carries about 80 bytes for each change beyond its layer, id, value and fields,
+uncompressed. On the standby, an item takes up to 10 bytes more for its version.
 
 ## What went wrong
 

@@ -96,3 +96,15 @@ A store alone on two cores of a busy machine, one run each. All sizes were a qua
 
 A store of 2.2 GB under the whole slack gained less: it wrote 19% less, and its folder peaked at 5.1 GB where it had at 4.6. So the newer runs may be at most half of the live rows.
 Such a merge cannot drop deletions, so a crowd that stays still brings a sweep in the end.
+
+## The size of a folder
+
+Three servers on one shared 32-core machine, with 1.1 million items of 1 KB, which are 1.25 GB of rows on each, sweeping at 20 to 35%:
+
+| While | A server's folder, in multiples of the live rows |
+|---|---|
+| Idle after loading | 1.02 |
+| 10,000 items a second are overwritten | 1.1 to 1.45 |
+| 32,000 a second are, which is all that the cluster took | 1.3 to 1.8 |
+| The first sweep after a bulk load runs | Up to 2.3, for some seconds; about 1.5 for rows of over 4 GB. It waits if the disk has no room for that |
+| A minute after 99% of the items are deleted | 28 MB, for 12 MB of rows. The log takes 4 to 8 MiB however little there is |

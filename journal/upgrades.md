@@ -123,3 +123,16 @@ kill. Backups of the last two restored, with their fields and deadlines.
 
 **The archive of 0.5.0** at first had no write that was only in the log. A server that records a history saves its clock's ceiling every ten ticks, and that is a whole checkpoint, whatever `checkpoint.ms` says. `SampleFolder` lengthens the tick for its last writes.
 The archive is of one server without credentials, so it holds no pair report and no grant. So there is a second, of six servers. Its first try held no pair in force, since the servers were killed 5 s after their last write.
+
+## A roll under TLS
+
+In the made-up release of `check/roll/run`, every Raft message and every logged command has another form. The script fails if any call fails or any answer is wrong.
+One run of it on 8 cores of a busy 32-core machine, with four servers, TLS and the peak mix at 5,000 operations a second, had no failed call among 3.2 million and no wrong answer among 109,000 checked:
+
+| 80 s with | Query p99 | Write p99 | Slowest write |
+|---|---|---|---|
+| No restart, just after the start | 63 ms | 227 ms | 664 ms |
+| A roll of all four servers, which takes 33 to 46 s (six rolls) | 6 to 14 ms | 80 to 162 ms | 285 to 643 ms |
+| The switch, and one restart | 5 ms | 49 ms | 272 ms |
+
+Where the machine has more work than cores, calls fail with a restart or without one.
