@@ -121,6 +121,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [After a recovery, fast clocks expired items early](a-revived-home-follows-fast-clocks.md)
 - [A revoked token outlived a restart without the control range](a-revoked-token-outlived-a-restart.md)
 - [A second drain released the only copy of the history](a-second-drain-released-the-history.md)
+- [A search was given the witnesses of another](a-search-asked-a-former-owner.md)
 - [A write that a query had shown vanished with an old copy of a disk](a-seen-write-vanishes.md)
 - [A server claimed history that it never had](a-server-claimed-history-that-it-never-had.md)
 - [With more shares than parts, the last said that a complete restore was not](a-share-without-parts-says-incomplete.md)

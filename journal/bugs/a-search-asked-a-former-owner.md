@@ -1,16 +1,16 @@
-# A search asked a former owner
+# A search was given the witnesses of another
 
-Open. `ShortRunTest#helperThreadsAndLeadersThatSyncFirstMeetFaults` failed promise 5 once, at 58ee420b, beside the rest of the test suite. The test is unchanged, and may fail so again.
+**Found by** `ShortRunTest#helperThreadsAndLeadersThatSyncFirstMeetFaults`, which failed promise 5 in two full runs of four, at 58ee420b and f8140775. Each time one search of about 8,600 named a stranger. The answers were right.
 
-A search with `order=` over two ranges contacted n4, n6 and n5, at second 57.9. Its answer was right. Both ranges were on n2, n4 and n6. n5 had held that ground until second 19.8, and had been dead from 41.6 to 55.7, as had n2. It listened again, but was not yet ready.
+**How it showed.** A search with `order=` named n4, n6 and n5, for ground on n2, n4 and n6. A search along a route named n5 for ground on n1, n2 and n3. Both times n2 and n5 had been dead, and had just begun to listen again.
 
-The other 8,662 traced searches kept the promise. Two guesses are untested:
+**Cause.** Replies of one server that wait for the same witness share one wait. A reply joined the wait of an earlier one if that had *at least* its groups of voters. So a narrow search could join a wide one, which also
+had ground on n5. If the witness was late, the wide search called all its voters. The narrow one then waited for those too, and took them into its own list of servers. It had sent n5 nothing, but it had depended on n5.
 
-- The client's route for a sliver of the covering was still that of a neighbouring range on n5. While n5 was dead the client passed it over, and so was never corrected.
-- The restarted n5 gave the client routes from its disk.
+With a zone away each range has one witness, so the searches of a burst agree on it, and starting servers make it late. n5 is called from the moment that it answers a probe.
 
-The record has the servers that a search contacted, but not the routes that it used, so it cannot tell them apart.
+**Fix.** A reply joins only a wait for the very same servers. It takes over only the witnesses that are voters of those ranges, since the earlier search may have called others for its further replies. The check was right, and is unchanged.
 
-## Again
+**Wrong guesses.** That the client's map had kept a sliver on n5, that the restarted n5 had given it old routes, and that ranked searches choose their servers in a way of their own. They take the same path as any other.
 
-The same test failed the same way at f8140775, so in two full runs of three. This time a search along a route, at second 55.8, contacted n5 for ground that n1, n2 and n3 held. Both searches were ranked ones, which are a small share of all. So look first at how those choose their servers, and at what `meander check` takes for their covering.
+**Test.** Both of `SharedWitnessTest` fail without the fix. One search names n4, and the other waits 50 ms for it. The records of the two failed runs are gone, so the cause fits them and is not proved from them.

@@ -3,6 +3,7 @@ package dev.meander.client;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Areas;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
@@ -13,6 +14,7 @@ import dev.meander.wire.FetchReply;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LeaseClaim;
 import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.Place;
@@ -20,6 +22,7 @@ import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.ScanRequest;
+import dev.meander.wire.Server;
 import dev.meander.wire.WriteReply;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
@@ -93,8 +96,10 @@ final class FakeServer {
                 causalNanos -= cluster.searcherHasStoppedClock ? cluster.missedNanos : 0;
                 reply.setLease(LeaseClaim.newBuilder()
                         .setEndNanos(cluster.leaseEndNanos)
-                        .addGroups(cluster.truth.route(Key.FIRST).range().getMembers())
-                        .addAllTokens(List.of(1L, 2L, 3L)));
+                        .addAllGroups(membersRead(request.getQuery()))
+                        .addAllTokens(cluster.published.servers().stream()
+                                .map(Server::getId)
+                                .toList()));
             }
             reply.getQueryReplyBuilder()
                     .setReadAtNanos(causalNanos)
@@ -161,6 +166,15 @@ final class FakeServer {
         QueryReply.Builder reply = cluster.store.query(request, answered).addAllHints(hints);
         boolean whole = request.getSpansCount() == 0 && answered.covers(Span.GROUND) && !reply.getPageFull();
         return Message.newBuilder().setQueryReply(reply.setWhole(whole && request.getWindowMicros() == 1));
+    }
+
+    private List<Members> membersRead(QueryRequest request) {
+        return Areas.read(request).covering().stream()
+                .flatMap(span -> cluster.truth.routes(span).stream())
+                .filter(this::holds)
+                .map(route -> route.range().getMembers())
+                .distinct()
+                .toList();
     }
 
     private Message.Builder scan(ScanRequest request) {

@@ -51,8 +51,23 @@ public final class Claim {
         return Longs.contains(tokens, token);
     }
 
-    /** Whether each group of the other claim is on the servers of one of these. */
-    public boolean hasVotersOf(Claim other) {
+    public boolean hasVoterOn(long node) {
+        for (long[] voters : groups) {
+            for (long voter : voters) {
+                if (Ids.nodeOf(voter) == node) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Whether each group of either claim is on the servers of one of the other's. */
+    public boolean hasSameServers(Claim other) {
+        return hasVotersOf(other) && other.hasVotersOf(this);
+    }
+
+    private boolean hasVotersOf(Claim other) {
         for (long[] theirs : other.groups) {
             boolean found = false;
             for (int i = 0; !found && i < groups.length; i++) {
