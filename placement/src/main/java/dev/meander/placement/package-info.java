@@ -66,8 +66,7 @@
  *       of them then move, in one stretch, to three other servers. Those must have room, must not have been kept from
  *       running in the last 20 s, and must end up with less of the crowds than it had, so steady traffic cannot keep
  *       pieces moving. The servers are measured again 3 s after the move. A crowd that is still one range is split
- *       first. Other copies from or to a new crowd's servers wait, unless they are repairs. A crowd's writes may wait
- *       for 0.75 s before any is refused, and for 1.5 s while it is being moved.
+ *       first. Other copies from or to a new crowd's servers wait, unless they are repairs.
  *   <li>Neighbours that have been cool for {@code merge.after-ms}, and together fill at most 80% of a range, move onto
  *       the same servers and merge. They wait while a range beside them is in a new surge.
  * </ol>
