@@ -22,21 +22,29 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Six killed servers of 0.5.0, from {@code make-cluster-archive}. If they stop opening, change the code and never the archive. */
+/** Six killed servers of a release, from {@code make-cluster-archive}. If they stop opening, change the code and never the archive. */
 @Timeout(180)
+@ParameterizedClass
+@ValueSource(strings = {"0.5.0", "0.6.0"})
 class ReleasedClusterTest {
     private final List<String> addresses =
             Stream.generate(Ports::anyFree).limit(6).toList();
     private final String join = "--join=" + String.join(",", addresses);
     private final List<Process> started = new ArrayList<>();
 
+    @Parameter
+    String release;
+
     @TempDir
     Path dir;
 
     @BeforeEach
     void unpack() throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/cluster-0.5.0.zip"));
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/cluster-" + release + ".zip"));
                 Stream<Path> files = Files.walk(zip.getPath("/"))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 Path copy = Path.of(dir.toString(), file.toString());

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,9 +36,10 @@ class FormatTwoTest {
         assertOpens(archive, dir, _ -> {});
     }
 
-    @Test
-    void oneOfClusterVersion3AlsoHasItsImportsAndItsHistory(@TempDir Path dir) throws IOException {
-        String archive = "format-2-0.5.0.zip";
+    @ParameterizedTest
+    @ValueSource(strings = {"format-2-0.5.0.zip", "format-2-0.6.0.zip"})
+    void oneOfClusterVersion3OrLaterAlsoHasItsImportsAndItsHistory(String archive, @TempDir Path dir)
+            throws IOException {
         String cursor = new String(read(archive, "cursor"), UTF_8);
         assertOpens(archive, dir, client -> {
             List<Item> imported =
