@@ -429,7 +429,7 @@ runs are kept out of the page cache. `bench/measure export` does both.
 | 3 million items, on a shared 32-core machine with a load average of 60 to 110 | 664,000, 786,000, 692,000, 543,000 | 548,000, 527,000, **403,000** |
 | 8 million, on a machine whose host was short of CPU, with text still formatted on one thread | 531,000 | **447,000** |
 
-[Backups](../docs/backup.md#speed) are faster, as they write no text.
+[Backups](backup.md#figures) are faster, as they write no text.
 
 ## Homes larger than memory
 
