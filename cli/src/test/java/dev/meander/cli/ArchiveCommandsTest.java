@@ -1,5 +1,6 @@
 package dev.meander.cli;
 
+import static dev.meander.cli.BackupCommandsTest.items;
 import static dev.meander.cli.Run.meander;
 import static dev.meander.cli.Run.on;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -21,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -275,25 +275,5 @@ class ArchiveCommandsTest {
                         .fields(Map.of("round", round)))
                 .toList();
         assertThat(from.batch(writes)).allMatch(Outcome::saved);
-    }
-
-    /** By name, without their versions. */
-    private static Map<String, Item> items(MeanderClient client) {
-        Map<String, Item> items = new HashMap<>();
-        client.export(
-                List.of(),
-                page -> page.forEach(item -> items.put(
-                        item.layer() + "/" + item.id(),
-                        new Item(
-                                item.layer(),
-                                item.id(),
-                                item.lat(),
-                                item.lon(),
-                                item.value(),
-                                0,
-                                item.fields(),
-                                null,
-                                item.geometry()))));
-        return items;
     }
 }

@@ -606,7 +606,7 @@ class BackupCommandsTest {
     }
 
     /** By name, without their versions. */
-    private static Map<String, Item> items(MeanderClient client) {
+    static Map<String, Item> items(MeanderClient client) {
         Map<String, Item> items = new HashMap<>();
         client.export(
                 List.of(),

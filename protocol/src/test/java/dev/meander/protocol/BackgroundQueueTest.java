@@ -3,13 +3,13 @@ package dev.meander.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.testkit.StillLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class BackgroundQueueTest implements Loop {
+class BackgroundQueueTest extends StillLoop implements Loop {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final BackgroundQueue queue = new BackgroundQueue(this);
     private final List<String> events = new ArrayList<>();
@@ -61,16 +61,6 @@ class BackgroundQueueTest implements Loop {
     @Override
     public long nanos() {
         return now;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -3,13 +3,13 @@ package dev.meander.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class OpeningLinkTest implements Loop, Network, Link {
+class OpeningLinkTest extends StillLoop implements Loop, Network, Link {
     private final List<Handler> opening = new ArrayList<>();
     private final List<String> sent = new ArrayList<>();
 
@@ -53,25 +53,4 @@ class OpeningLinkTest implements Loop, Network, Link {
 
     @Override
     public void listen(String address, Handler handler) {}
-
-    @Override
-    public long nanos() {
-        return 0;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return RandomGenerator.getDefault();
-    }
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
 }

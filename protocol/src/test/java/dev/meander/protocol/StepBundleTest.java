@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepReply;
@@ -14,11 +15,10 @@ import dev.meander.wire.StepRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
+class StepBundleTest extends StillLoop implements Loop, Network, Link, Calls.BundleReplies {
     private static final long CLUSTER = 7;
     private static final long TIMEOUT_NANOS = 1_000_000_000;
 
@@ -202,19 +202,6 @@ class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
     public long nanos() {
         return nanos;
     }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return RandomGenerator.getDefault();
-    }
-
-    @Override
-    public void execute(Runnable task) {}
 
     @Override
     public void schedule(long delayNanos, Runnable task) {

@@ -16,6 +16,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.base.Ticket;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -32,14 +33,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What crosses a relay's link, on which the far server takes it for a node's word. */
-class RelayTest implements Loop, Network {
+class RelayTest extends StillLoop implements Loop, Network {
     private static final long CLUSTER = 7;
     private static final long FAR = 2;
 
@@ -139,27 +138,9 @@ class RelayTest implements Loop, Network {
     public void listen(String address, Link.Handler handler) {}
 
     @Override
-    public long nanos() {
-        return 0;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return new SplittableRandom(1);
-    }
-
-    @Override
     public void execute(Runnable task) {
         tasks.add(task);
     }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
 
     private static final class Recording implements Link {
         final List<Message> sent = new ArrayList<>();

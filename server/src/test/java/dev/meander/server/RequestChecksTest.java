@@ -15,18 +15,17 @@ import dev.meander.server.base.Services;
 import dev.meander.server.base.Ticket;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** How a server treats callers of the last release. */
-class RequestChecksTest implements Loop, Network {
+class RequestChecksTest extends StillLoop implements Loop, Network {
     private final RequestChecks requestChecks = new RequestChecks(
             new Services(
                     1,
@@ -70,27 +69,6 @@ class RequestChecksTest implements Loop, Network {
 
     @Override
     public void listen(String address, Link.Handler handler) {}
-
-    @Override
-    public long nanos() {
-        return 0;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return new SplittableRandom(1);
-    }
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
 
     private record AdminLink(int version, List<Message> sent) implements Link {
         @Override

@@ -12,6 +12,7 @@ import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.Message;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a Redis command holds is counted while it runs, and a lack of memory garbles no reply. The cluster never answers. */
-class CommandMemoryTest implements Loop, Network {
+class CommandMemoryTest extends StillLoop implements Loop, Network {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final RandomGenerator random = new SplittableRandom(1);
     private final AsyncClient client = AsyncClient.on(this, this, ClientOptions.of("n:1"));
@@ -178,16 +179,6 @@ class CommandMemoryTest implements Loop, Network {
     }
 
     @Override
-    public long nanos() {
-        return 0;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
     public RandomGenerator random() {
         return random;
     }
@@ -196,9 +187,6 @@ class CommandMemoryTest implements Loop, Network {
     public void execute(Runnable task) {
         tasks.add(task);
     }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
 
     @Override
     public void listen(String address, Link.Handler handler) {}

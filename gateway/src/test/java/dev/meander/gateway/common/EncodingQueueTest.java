@@ -4,16 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.protocol.Loop;
+import dev.meander.testkit.StillLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** The test is the loop. Each of its tasks stands for a pass, between which the sockets would be read. */
-class EncodingQueueTest implements Loop {
+class EncodingQueueTest extends StillLoop implements Loop {
     private final Queue<Runnable> passes = new ArrayDeque<>();
     private final EncodingQueue queue = new EncodingQueue(this);
     private final List<String> encoded = new ArrayList<>();
@@ -69,16 +68,6 @@ class EncodingQueueTest implements Loop {
     @Override
     public long nanos() {
         return nanos;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return new SplittableRandom(1);
     }
 
     @Override

@@ -3,15 +3,14 @@ package dev.meander.gateway.common;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.Loop;
+import dev.meander.testkit.StillLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** How old the input of a pipe counts as, whose socket never runs empty. */
-class InputAgeTest implements Loop {
+class InputAgeTest extends StillLoop implements Loop {
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final InputAge age = new InputAge(new Polls(this), channel);
     private long now;
@@ -73,15 +72,4 @@ class InputAgeTest implements Loop {
     public long wallMicros() {
         return now / 1000;
     }
-
-    @Override
-    public RandomGenerator random() {
-        return new SplittableRandom(1);
-    }
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
 }

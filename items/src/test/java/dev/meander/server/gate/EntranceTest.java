@@ -11,6 +11,7 @@ import dev.meander.protocol.Principal;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Ticket;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.AccessGrant;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -24,11 +25,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** A thread on which each request takes 100 µs. */
-class EntranceTest implements Loop {
+class EntranceTest extends StillLoop implements Loop {
     private static final long MS = 1_000_000;
     private static final Message.Builder QUERY = Message.newBuilder().setQuery(QueryRequest.getDefaultInstance());
 
@@ -181,16 +181,6 @@ class EntranceTest implements Loop {
     @Override
     public long nanos() {
         return now;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -10,12 +10,12 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Ticket;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.gate.Gate;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.Message;
 import dev.meander.wire.Warmth;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class ReadQueueTest {
@@ -250,7 +250,7 @@ class ReadQueueTest {
         };
     }
 
-    private static final class Host implements Loop, Link {
+    private static final class Host extends StillLoop implements Loop, Link {
         private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
         private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
         long now;
@@ -270,16 +270,6 @@ class ReadQueueTest {
         @Override
         public long nanos() {
             return now;
-        }
-
-        @Override
-        public long wallMicros() {
-            return 0;
-        }
-
-        @Override
-        public RandomGenerator random() {
-            throw new UnsupportedOperationException();
         }
 
         @Override

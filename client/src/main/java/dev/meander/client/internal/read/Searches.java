@@ -9,7 +9,6 @@ import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Corridor;
 import dev.meander.geo.Geo;
 import dev.meander.protocol.Protocol;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -86,20 +85,13 @@ public final class Searches {
     }
 
     private static Query everything(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
-        List<Chunk> all = new ArrayList<>(2);
-        Results results = new DistinctRows(scope, search.area) {
-            @Override
-            protected void deliver(List<Chunk> chunks) {
-                all.addAll(chunks);
-            }
-
-            @Override
-            public boolean keepsRows() {
-                return true;
-            }
-        };
+        WholeAnswer results = new WholeAnswer(scope, search.area);
         return new Query(
-                scope, trace, search, results, () -> onFound.accept(new Found(scope, search, trace, all, List.of())));
+                scope,
+                trace,
+                search,
+                results,
+                () -> onFound.accept(new Found(scope, search, trace, results.all, List.of())));
     }
 
     public static void count(Scope scope, SearchSpec search, LongConsumer onCount) {

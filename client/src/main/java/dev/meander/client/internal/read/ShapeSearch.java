@@ -57,19 +57,8 @@ public final class ShapeSearch {
     }
 
     private Query query() {
-        List<Chunk> all = new ArrayList<>(1);
-        Results results = new DistinctRows(scope, search.area) {
-            @Override
-            protected void deliver(List<Chunk> chunks) {
-                all.addAll(chunks);
-            }
-
-            @Override
-            public boolean keepsRows() {
-                return true;
-            }
-        };
-        Query query = new Query(scope, trace, search, results, () -> take(all));
+        WholeAnswer results = new WholeAnswer(scope, search.area);
+        Query query = new Query(scope, trace, search, results, () -> take(results.all));
         // The covering of a point may reach over a border, but only one range has its shapes.
         Key key = new Key(search.centre.cell(), 0);
         query.ground.close(new Span(Key.FIRST, key));

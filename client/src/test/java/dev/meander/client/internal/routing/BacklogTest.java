@@ -9,16 +9,16 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Wire;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** Reads of many ranges wait for one server, which takes one at a time. */
-class BacklogTest implements Loop {
+class BacklogTest extends StillLoop implements Loop {
     private static final long MS = 1_000_000;
     private static final int RANGES = 20;
 
@@ -102,16 +102,6 @@ class BacklogTest implements Loop {
     @Override
     public long nanos() {
         return now;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        throw new UnsupportedOperationException();
     }
 
     @Override

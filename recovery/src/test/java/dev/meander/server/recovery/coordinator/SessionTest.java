@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
@@ -12,10 +13,9 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class SessionTest implements Loop, Network, Link {
+class SessionTest extends StillLoop implements Loop, Network, Link {
     private final List<Runnable> timers = new ArrayList<>();
     private final List<Handler> handlers = new ArrayList<>();
     private long lastCall;
@@ -72,24 +72,6 @@ class SessionTest implements Loop, Network, Link {
 
     @Override
     public void listen(String address, Handler handler) {}
-
-    @Override
-    public long nanos() {
-        return 0;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return RandomGenerator.getDefault();
-    }
-
-    @Override
-    public void execute(Runnable task) {}
 
     @Override
     public void schedule(long delayNanos, Runnable task) {

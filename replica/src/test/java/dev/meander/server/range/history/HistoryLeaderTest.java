@@ -20,6 +20,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
 import dev.meander.storage.Changes;
+import dev.meander.testkit.StillLoop;
 import dev.meander.wire.Command;
 import dev.meander.wire.Members;
 import dev.meander.wire.RaftState;
@@ -27,14 +28,12 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The rules of closed time, for a leader that has just been elected, and whose clock moves only when it is told to. */
-class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.Range {
+class HistoryLeaderTest extends StillLoop implements Loop, Network, Member, Output, HistoryLeader.Range {
     private static final Command STEPS =
             Command.newBuilder().setSteps(StepRequest.getDefaultInstance()).build();
 
@@ -184,20 +183,4 @@ class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.
     public long nanos() {
         return nanos;
     }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return new SplittableRandom(1);
-    }
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
 }

@@ -19,16 +19,15 @@ import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
+import dev.meander.testkit.StillLoop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class OldHistoryTest implements Loop, Network {
+class OldHistoryTest extends StillLoop implements Loop, Network {
     private static final long BUSY = 1;
     private static final long QUIET = 2;
 
@@ -94,25 +93,4 @@ class OldHistoryTest implements Loop, Network {
 
     @Override
     public void listen(String address, Link.Handler handler) {}
-
-    @Override
-    public long nanos() {
-        return 0;
-    }
-
-    @Override
-    public long wallMicros() {
-        return 0;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return new SplittableRandom(1);
-    }
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
 }

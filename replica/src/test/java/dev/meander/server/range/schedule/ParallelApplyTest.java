@@ -9,11 +9,11 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.config.Settings;
 import dev.meander.server.range.state.Lookahead;
 import dev.meander.storage.Changes;
+import dev.meander.testkit.StillLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class ParallelApplyTest {
@@ -162,7 +162,7 @@ class ParallelApplyTest {
         return apply.add(job, exclusive);
     }
 
-    private static final class Host implements Loop {
+    private static final class Host extends StillLoop implements Loop {
         final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         final ArrayDeque<Runnable> forked = new ArrayDeque<>();
 
@@ -174,21 +174,6 @@ class ParallelApplyTest {
         @Override
         public void fork(Runnable task) {
             forked.add(task);
-        }
-
-        @Override
-        public long nanos() {
-            return 0;
-        }
-
-        @Override
-        public long wallMicros() {
-            return 0;
-        }
-
-        @Override
-        public RandomGenerator random() {
-            throw new UnsupportedOperationException();
         }
 
         @Override
