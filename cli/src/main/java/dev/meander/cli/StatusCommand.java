@@ -7,6 +7,7 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.json.Json;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Slowness;
 import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
@@ -87,6 +88,9 @@ final class StatusCommand extends ClientCommand {
         if (status.getReadersCount() > 0) {
             print(ReadersCommand.lines(status));
         }
+        status.getNodesList().stream()
+                .filter(node -> node.getSlow() != Slowness.NOT_SLOW)
+                .forEach(node -> print(List.of("Slow:    " + Terminal.visible(node.getName()) + " " + whySlow(node))));
         status.getProblemsList().forEach(problem -> print("Problem: ", problem));
         status.getNoticesList().forEach(notice -> print("Notice:  ", notice));
         cluster.local()
@@ -104,6 +108,15 @@ final class StatusCommand extends ClientCommand {
     private void print(List<String> paragraph) {
         terminal().print("");
         paragraph.forEach(terminal()::print);
+    }
+
+    private static String whySlow(ClusterStatus.Node node) {
+        return switch (node.getSlow()) {
+            case SILENT -> "has not reported for " + number(node.getSilentMs()) + " ms.";
+            case STALLS -> "has lately stood still " + Math.round(100 * node.getStalled()) + "% of the time.";
+            default ->
+                "takes " + number(Math.round(node.getCalls().getP99Ms())) + " ms at p99, far longer than the others.";
+        };
     }
 
     /** False for a server that has been drained, or has left for good. */

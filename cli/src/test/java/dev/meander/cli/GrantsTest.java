@@ -20,6 +20,7 @@ import dev.meander.client.Write;
 import dev.meander.launch.Ports;
 import dev.meander.net.Security;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.wire.ClusterStatus;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
@@ -35,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -414,7 +416,30 @@ class GrantsTest {
         }
         assertThat(http("mopeds", "GET /v1/status"))
                 .contains("\"n0\"")
-                .doesNotContainPattern("\"(items|bytes)\":[1-9]");
+                .doesNotContainPattern("\"(items|bytes)\":[1-9]|calls_per_s");
+        assertThat(http("read", "GET /v1/status")).contains("calls_per_s");
+    }
+
+    @Test
+    void whoIsRefusedIsShownOnlyToThoseWhoMayReadAllLayers() throws Exception {
+        grant("barges", "read");
+        Thread.sleep(4 * AccessGrants.GATEWAY_RENEWAL.toMillis());
+        assertThat(http("barges", "GET /v1/near?layer=other&" + CIRCLE)).startsWith("403");
+
+        assertThat(http("read", "GET /v1/activity")).contains("\"caller\":\"barges\"");
+        assertThat(http("barges", "GET /v1/activity")).startsWith("403");
+        try (MeanderClient operator = connect("read");
+                MeanderClient granted = connect("barges");
+                MeanderClient writer = connect("write")) {
+            List<Write> writes = Collections.nCopies(100, Write.put("hidden", "busy", 3, 4, new byte[0]));
+            while (operator.status().getRangesList().stream().noneMatch(ClusterStatus.Range::hasFocus)) {
+                writer.batch(writes);
+            }
+            assertThat(granted.status().getRangesList()).isNotEmpty().noneMatch(ClusterStatus.Range::hasFocus);
+            assertThat(granted.status().hasActivity()).isFalse();
+            assertThat(operator.status().hasActivity()).isTrue();
+            writer.delete("hidden", "busy");
+        }
     }
 
     @Test

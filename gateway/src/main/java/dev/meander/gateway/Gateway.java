@@ -161,6 +161,7 @@ public final class Gateway implements AutoCloseable {
 
     private void startLanes() {
         Metrics metrics = new Metrics(limits, config.slowCalls());
+        var _ = acceptor.eventLoop().scheduleWithFixedDelay(metrics.recent::sample, 1, 1, TimeUnit.SECONDS);
         List<NettyRuntime> runtimes = IntStream.range(0, config.threads())
                 .mapToObj(i -> startLoop("gateway-" + i))
                 .toList();

@@ -7,13 +7,16 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.gateway.common.UsageMetrics;
 import dev.meander.net.SlowCallLog;
+import dev.meander.protocol.CallCounter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Link;
 import dev.meander.server.base.CallMonitor;
+import dev.meander.server.base.Ticket;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.Report;
 import dev.meander.wire.WriteReply;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -23,6 +26,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +62,13 @@ final class CallMetrics {
         }
     }
 
+    /** Clients get over these by themselves, in any healthy cluster. */
+    private static final Set<String> ROUTINE = Set.of("misrouted", "stale_stamp");
+
     private final SlowCallLog slowCalls;
     private final Counter refusals;
     private final UsageMetrics usage;
+    private final CallCounter recent = new CallCounter();
 
     /** Looked up once, since a search by label would cost more than the observation. */
     private final Map<Call, DistributionDataPoint> latencies = new EnumMap<>(Call.class);
@@ -92,6 +100,15 @@ final class CallMetrics {
     /** @param nanos the clock of the node's loop */
     CallMonitor monitor(LongSupplier nanos) {
         return new CallMonitor() {
+            private long talliedNanos = nanos.getAsLong();
+
+            @Override
+            public void addTally(Report.Builder report) {
+                long now = nanos.getAsLong();
+                report.setCalls(recent.drain(now - talliedNanos));
+                talliedNanos = now;
+            }
+
             @Override
             public void answered(Link link, Message request, Message reply, long arrivedNanos) {
                 Call call = Call.of(request);
@@ -103,6 +120,7 @@ final class CallMetrics {
             @Override
             public void answeredWhole(Link link, QueryRequest query, int rowBytes, long tookNanos) {
                 requireNonNull(latencies.get(Call.QUERY)).observe(tookNanos / 1e9);
+                recent.ended(tookNanos);
                 usage.record(link.principal().name(), query.getLayersList(), tookNanos);
                 slowCalls.record(Call.QUERY.label, tookNanos, line -> {
                     describe(query, line.add("outcome", "ok").add("caller", link.remoteAddress()));
@@ -111,10 +129,10 @@ final class CallMetrics {
             }
 
             @Override
-            public void refused(Message.BodyCase request, Failure why) {
+            public void refused(Link link, Ticket ticket, Message.BodyCase request, Failure why) {
                 Call call = Call.of(request);
                 if (call != null) {
-                    count(call, why);
+                    count(call, link, ticket.grant(), why);
                 }
             }
         };
@@ -123,9 +141,15 @@ final class CallMetrics {
     private void record(Call call, Link link, Message request, Message reply, long nanos) {
         requireNonNull(latencies.get(call)).observe(nanos / 1e9);
         if (call != Call.STEP) {
+            recent.ended(nanos);
             usage.record(link.principal().name(), layersOf(request), nanos);
         }
-        String outcome = reply.hasFailure() ? count(call, reply.getFailure()) : count(reply.getWriteReply());
+        String caller = !request.getGrant().isEmpty() && link.access() == Link.Access.PEER
+                ? request.getGrant()
+                : link.principal().name();
+        String outcome = reply.hasFailure()
+                ? count(call, link, caller, reply.getFailure())
+                : count(link, caller, reply.getWriteReply());
         slowCalls.record(call.label, nanos, line -> {
             line.add("outcome", outcome).add("caller", link.remoteAddress());
             describe(request, line);
@@ -134,23 +158,26 @@ final class CallMetrics {
     }
 
     /** Returns the cause of the last write that failed, or "ok". */
-    private String count(WriteReply reply) {
+    private String count(Link link, String caller, WriteReply reply) {
         String outcome = "ok";
         for (int i = 0; i < reply.getResultsCount(); i++) {
             if (reply.getResults(i).hasFailure()) {
-                outcome = count(Call.WRITE, reply.getResults(i).getFailure());
+                outcome = count(Call.WRITE, link, caller, reply.getResults(i).getFailure());
             }
         }
         return outcome;
     }
 
     /** Returns its cause. */
-    private String count(Call call, Failure failure) {
+    private String count(Call call, Link link, String caller, Failure failure) {
         Failure.Code code = failure.getCode();
         String cause = failure.getCause().isEmpty() ? Ascii.toLowerCase(code.name()) : failure.getCause();
         // An unmet condition is an answer, and a cancelled read was answered by another replica.
         if (code != Failure.Code.CONFLICT && code != Failure.Code.CANCELLED) {
             refusals.labelValues(call.label, cause).inc();
+            if (call != Call.STEP && code != Failure.Code.MISROUTED && !ROUTINE.contains(cause)) {
+                recent.refused(caller, link.remoteAddress(), cause);
+            }
         }
         return cause;
     }

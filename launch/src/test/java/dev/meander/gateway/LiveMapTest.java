@@ -11,7 +11,6 @@ import com.sun.net.httpserver.SimpleFileServer;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.net.Security;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,47 +21,16 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.logging.Level;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 
 /** The map, and another site's page, in headless Chromium. */
 @ExtendWith(Rig.Shared.class)
-class LiveMapTest {
-    private static final String MARKUP = "<img src=x onerror=document.title=1>";
-
-    private static ChromeDriver browser;
-
-    @BeforeAll
-    static void openBrowser() {
-        ChromeOptions options = new ChromeOptions()
-                .setBinary(Rig.program("chromium").toFile())
-                .addArguments("--headless", "--disable-gpu", "--no-first-run", "--window-size=1400,900")
-                .addArguments("--enable-unsafe-swiftshader") // WebGL in software.
-                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox");
-        }
-        File driver = Rig.program("chromedriver").toFile();
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder().usingDriverExecutable(driver).build(), options);
-    }
-
-    @AfterAll
-    static void closeBrowser() {
-        if (browser != null) {
-            browser.quit();
-        }
-    }
-
+class LiveMapTest extends InBrowser {
     @Test
     void showsServersASearchAndASplit(Rig rig) {
         rig.client.put(MARKUP, MARKUP, -30, 20, MARKUP.getBytes(UTF_8));
@@ -506,11 +474,6 @@ class LiveMapTest {
                 const counted = points.reduce((sum, point) => sum + (point.count ?? 0), 0);
                 return error?.message ?? `${counted} in cells, ${ids.length} items, ${new Set(ids).size} ids`;
                 """, snippet, zoom);
-    }
-
-    private static String text(String selector) {
-        return (String)
-                browser.executeScript("return document.querySelector(arguments[0])?.textContent ?? ''", selector);
     }
 
     private static long paintedTiles() {

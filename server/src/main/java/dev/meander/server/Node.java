@@ -166,7 +166,8 @@ public final class Node {
         this.drops = new DropService(shared, replicas, writes::logDone, writes::hasOvertakenChange, writes::advance);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network, () -> gate.isShedding(loop.nanos()));
-        this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
+        this.host =
+                new NodeHost(config, shared, replicas, writes, relay, stopping, callMonitor, recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host, network.grants(), this::describeHistory);
         this.feeds = new HistoryService(shared, replicas, cluster::call);

@@ -6,6 +6,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
 import dev.meander.raft.Raft;
+import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
@@ -49,6 +50,7 @@ final class NodeHost implements Host {
     private final Relay relay;
     private final Node.Owner owner;
     private final CatchUp catchUp;
+    private final CallMonitor monitor;
     private final boolean lostWrites;
     private long savedCluster;
 
@@ -59,6 +61,7 @@ final class NodeHost implements Host {
             WriteService writes,
             Relay relay,
             Node.Owner owner,
+            CallMonitor monitor,
             boolean lostWrites) {
         this.config = config;
         this.services = services;
@@ -66,6 +69,7 @@ final class NodeHost implements Host {
         this.writes = writes;
         this.relay = relay;
         this.owner = owner;
+        this.monitor = monitor;
         this.lostWrites = lostWrites;
         this.catchUp = new CatchUp(services, replicas);
         this.savedCluster = replicas.persistence().cluster();
@@ -235,6 +239,13 @@ final class NodeHost implements Host {
     @Override
     public void addBrokenLinks(Report.Builder report) {
         report.addAllDetoured(writes.ground.detoured()).addAllRelayedTo(relay.servedForClients());
+    }
+
+    @Override
+    public void addFigures(Report.Builder report) {
+        if (services.version().current() >= Protocol.SINCE_0_7) {
+            monitor.addTally(report);
+        }
     }
 
     @Override

@@ -123,7 +123,7 @@ final class RequestChecks {
     /** Of a request that has not been parsed. */
     void refuse(Link link, long call, Message.BodyCase body, Ticket ticket, Failure why) {
         if (!closed) {
-            caller(link, call, cluster, ticket, _ -> monitor.refused(body, why))
+            caller(link, call, cluster, ticket, _ -> monitor.refused(link, ticket, body, why))
                     .accept(Message.newBuilder().setFailure(why));
         }
     }

@@ -6,6 +6,7 @@ import static dev.meander.server.cluster.Replies.failed;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Link;
 import dev.meander.server.config.Setting;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
@@ -86,7 +87,7 @@ public final class ClusterService {
         ControlRequest request = message.getControl();
         Consumer<Message> reply = answer -> {
             if (message.getCall() != 0) {
-                link.send(answer.toBuilder()
+                link.send((link.access() == Link.Access.GRANT ? forGrant(answer) : answer.toBuilder())
                         .setCall(message.getCall())
                         .setCluster(host.cluster())
                         .setVersion(host.version().current())
@@ -113,6 +114,19 @@ public final class ClusterService {
         } else {
             forward(request, link.access() == Link.Access.GRANT ? onlyCurrent(reply) : reply);
         }
+    }
+
+    /** A status names other callers, and a focus is where an item of any layer is. */
+    private static Message.Builder forGrant(Message answer) {
+        Message.Builder shown = answer.toBuilder();
+        if (answer.getControlReply().hasStatus()) {
+            shown.getControlReplyBuilder()
+                    .getStatusBuilder()
+                    .clearActivity()
+                    .getRangesBuilderList()
+                    .forEach(ClusterStatus.Range.Builder::clearFocus);
+        }
+        return shown;
     }
 
     private static Consumer<Message> onlyCurrent(Consumer<Message> reply) {

@@ -49,6 +49,7 @@ final class Controller {
     private final RangeTracker rangeTracker;
     private final Planning planning;
     private final Statuses statuses;
+    private final ActivitySurvey activity;
     private final ClockSurvey clocks;
     private final WritableSurvey writable;
     private final Upgrade upgrade;
@@ -71,7 +72,8 @@ final class Controller {
         readers = new NamedReaders(host);
         rangeTracker = new RangeTracker(host, policy);
         planning = new Planning(host, policy, roster, rangeTracker, executeHere);
-        statuses = new Statuses(host, roster, rangeTracker, planning::settled);
+        activity = new ActivitySurvey(host.loop().nanos());
+        statuses = new Statuses(host, roster, rangeTracker, activity, planning::settled);
     }
 
     void tick() {
@@ -144,6 +146,7 @@ final class Controller {
         }
         roster.heard(report);
         writable.heard(report);
+        activity.heard(report, host.loop().nanos());
         access.heard(report);
         report.getLagsList().forEach(host.clusterTime().lags::add);
         boolean timed = report.hasTime() && report.getTimeEpoch() == epoch;

@@ -97,6 +97,9 @@ public interface Host {
     /** Notes the broken links that this node knows of. */
     void addBrokenLinks(Report.Builder report);
 
+    /** Adds what only operators read. */
+    void addFigures(Report.Builder report);
+
     /** See {@code Report.writable_nanos}. */
     long writableNanos();
 

@@ -121,6 +121,7 @@ final class Reporter {
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             route.describe(report.setWritableNanos(host.writableNanos()));
             access.describe(report);
+            host.addFigures(report);
             report.addAllLags(host.clusterTime().lags.all());
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);

@@ -197,6 +197,9 @@ final class StatusReport {
                 .setWrites(load.getWrites())
                 .setReadMicros(load.getReadMicros())
                 .setHeat((float) policy.heat(load));
+        if (load.hasFocus()) {
+            line.setFocus(load.getFocus());
+        }
         for (long replica : Wire.replicas(range.getMembers())) {
             ClusterStatus.Node.Builder node = nodes.get(Ids.nodeOf(replica));
             if (node == null) {

@@ -28,6 +28,7 @@ final class Statuses {
     private final Host host;
     private final Roster roster;
     private final RangeTracker rangeTracker;
+    private final ActivitySurvey activity;
     private final BooleanSupplier settled;
     private final List<Runnable> waiting = new ArrayList<>();
     private ClusterStatus status = ClusterStatus.getDefaultInstance();
@@ -35,7 +36,8 @@ final class Statuses {
     /** When the oldest of the reports came by which {@link #status} shows servers as up. */
     private long heardNanos;
 
-    Statuses(Host host, Roster roster, RangeTracker rangeTracker, BooleanSupplier settled) {
+    Statuses(Host host, Roster roster, RangeTracker rangeTracker, ActivitySurvey activity, BooleanSupplier settled) {
+        this.activity = activity;
         this.host = host;
         this.roster = roster;
         this.rangeTracker = rangeTracker;
@@ -94,8 +96,9 @@ final class Statuses {
     }
 
     private void publish(ClusterStatus fresh) {
-        status = NamedReaders.describe(host, fresh.toBuilder().addAllNotices(AccessKeeper.notices(host)))
-                .build();
+        ClusterStatus.Builder whole = fresh.toBuilder().addAllNotices(AccessKeeper.notices(host));
+        activity.describe(whole, host.loop().nanos(), Timing.report(host.map()));
+        status = NamedReaders.describe(host, whole).build();
         expiresNanos = host.loop().nanos() + fresh.getRangeCount() * REUSE_NANOS_PER_RANGE;
         List<Runnable> answers = List.copyOf(waiting);
         waiting.clear();

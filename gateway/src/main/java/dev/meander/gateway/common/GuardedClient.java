@@ -276,9 +276,9 @@ public final class GuardedClient {
 
     /** Which server's count rises with a write would show a bound too. */
     private static ClusterStatus withoutLoads(ClusterStatus status) {
-        ClusterStatus.Builder bare = status.toBuilder().clearRanges();
+        ClusterStatus.Builder bare = status.toBuilder().clearRanges().clearActivity();
         bare.getNodesBuilderList()
-                .forEach(node -> node.clearItems().clearBytes().clearWork());
+                .forEach(node -> node.clearItems().clearBytes().clearWork().clearCalls());
         return bare.build();
     }
 

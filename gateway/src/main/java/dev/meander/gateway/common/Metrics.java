@@ -53,6 +53,8 @@ public final class Metrics {
 
     public final UsageMetrics usage = new UsageMetrics("meander_gateway_", registry);
 
+    public final RecentCalls recent = new RecentCalls();
+
     private final SlowCallLog slowCalls;
 
     public Metrics(Limits limits, SlowCallLog slowCalls) {

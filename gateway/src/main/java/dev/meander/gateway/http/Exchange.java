@@ -419,8 +419,12 @@ final class Exchange {
         ErrorCode outcome = error == null ? partFailed : error;
         worker().metrics()
                 .record("http", route == null ? "unknown" : route.name(), outcome, startNanos, this::describeCall);
+        long nanos = System.nanoTime() - startNanos;
         if (client != null) {
-            worker().metrics().usage.record(client.caller().name(), layers, System.nanoTime() - startNanos);
+            worker().metrics().usage.record(client.caller().name(), layers, nanos);
+        }
+        if (route != null && route.isAboutItems()) {
+            worker().metrics().recent.record(client, connection.channel, outcome, nanos);
         }
         layers = List.of();
         closeIfDue();

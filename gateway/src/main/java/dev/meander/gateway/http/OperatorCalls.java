@@ -6,10 +6,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Metrics;
+import dev.meander.gateway.common.RecentCalls;
 import dev.meander.gateway.common.Text;
 import dev.meander.gateway.common.Worker;
+import dev.meander.gateway.json.ActivityJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.wire.AccessGrant.Right;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +29,15 @@ final class OperatorCalls {
         boolean withRanges = exchange.target().flag("ranges", true);
         exchange.target().refuseOthers();
         exchange.reply(exchange.client().status(withRanges).thenApply(Json::status));
+    }
+
+    /** The gateway's own figures matter most while the cluster gives none. */
+    static void activity(Exchange exchange) {
+        exchange.client().require(Right.READ, List.of());
+        exchange.target().refuseOthers();
+        RecentCalls own = exchange.worker().metrics().recent;
+        exchange.reply(soon(exchange, exchange.client().status(false))
+                .handle((status, _) -> ActivityJson.of(own.activity(), status, Instant.now())));
     }
 
     static void metrics(Exchange exchange) {

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ record Route(
     static final Route PREFLIGHT = of("preflight", HttpMethod.OPTIONS, "", null, Cors::answerPreflight);
 
     private static final List<Route> ALL = all();
+    private static final Set<String> MONITORING = Set.of("status", "activity", "metrics");
 
     static Route find(HttpMethod method, List<String> segments) {
         for (Route route : ALL) {
@@ -85,6 +87,7 @@ record Route(
                 of("watch", HttpMethod.POST, "v1/watch", Access.READ, WatchCalls::watchWithin),
                 of("fences", HttpMethod.POST, "v1/fences", Access.READ, WatchCalls::fences),
                 of("status", HttpMethod.GET, "v1/status", Access.READ, OperatorCalls::status),
+                of("activity", HttpMethod.GET, "v1/activity", Access.READ, OperatorCalls::activity),
                 of("metrics", HttpMethod.GET, "metrics", Access.READ, OperatorCalls::metrics),
                 of("health", HttpMethod.GET, "healthz", null, OperatorCalls::health),
                 of("ready", HttpMethod.GET, "readyz", null, OperatorCalls::ready)));
@@ -95,6 +98,11 @@ record Route(
     private static Route of(
             String name, HttpMethod method, String path, @Nullable Access access, Consumer<Exchange> handler) {
         return new Route(name, method, List.of(path.split("/", -1)), access, handler);
+    }
+
+    /** False for what monitors and the live map ask. */
+    boolean isAboutItems() {
+        return access != null && !MONITORING.contains(name);
     }
 
     boolean takesBody() {

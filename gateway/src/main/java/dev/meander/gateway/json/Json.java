@@ -2,6 +2,7 @@ package dev.meander.gateway.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import dev.meander.client.Explain;
 import dev.meander.client.FieldIndex;
 import dev.meander.client.GridCell;
@@ -13,6 +14,7 @@ import dev.meander.geo.Position;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Slowness;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Iterator;
@@ -215,7 +217,15 @@ public final class Json {
                 .writeNumberProperty("bytes", node.getBytes())
                 .writeNumberProperty("replicas", node.getReplicas())
                 .writeNumberProperty("leaders", node.getLeaders())
-                .writeNumberProperty("work_micros_per_s", node.getWork());
+                .writeNumberProperty("work_micros_per_s", node.getWork())
+                .writeNumberProperty("stalled", node.getStalled())
+                .writeNumberProperty("silent_s", node.getSilentMs() / 1e3);
+        if (node.getSlow() != Slowness.NOT_SLOW) {
+            json.writeStringProperty("slow", Ascii.toLowerCase(node.getSlow().name()));
+        }
+        if (node.hasCalls()) {
+            ActivityJson.rates(json, node.getCalls());
+        }
     }
 
     private static void range(JsonGenerator json, ClusterStatus.Range range) {
@@ -235,7 +245,7 @@ public final class Json {
         span(json, span);
         if (Span.GROUND.contains(span.start())) {
             long middle = (span.start().cell() + span.end().cell()) >>> 1;
-            Position point = Cells.centre(middle);
+            Position point = Cells.centre(range.hasFocus() ? range.getFocus() : middle);
             json.writeNumberProperty("lat", point.lat()).writeNumberProperty("lon", point.lon());
         }
     }
@@ -267,7 +277,7 @@ public final class Json {
         }
     }
 
-    private static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {
+    static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {
         json.writeArrayPropertyStart(name);
         for (T value : values) {
             json.writeStartObject();
@@ -277,7 +287,7 @@ public final class Json {
         json.writeEndArray();
     }
 
-    private static byte[] object(Consumer<JsonGenerator> fields) {
+    static byte[] object(Consumer<JsonGenerator> fields) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), out)) {
             json.writeStartObject();

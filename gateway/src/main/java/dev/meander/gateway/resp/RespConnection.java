@@ -109,6 +109,7 @@ public final class RespConnection extends Connection {
         } catch (MeanderException e) {
             release(arguments.heldBytes);
             worker.metrics().record("resp", "refused", e.code(), System.nanoTime(), line -> describe(arguments, line));
+            worker.metrics().recent.record(loggedIn, channel, e.code(), 0);
             fill(newSlot(), resp3, failure(e));
             return true;
         }
@@ -203,7 +204,9 @@ public final class RespConnection extends Connection {
                                     line -> describe(arguments, line));
                     if (!command.isLocal()) {
                         List<String> layer = List.of(Strings.nullToEmpty(arguments.firstKey()));
-                        worker.metrics().usage.record(client().caller().name(), layer, System.nanoTime() - startNanos);
+                        long nanos = System.nanoTime() - startNanos;
+                        worker.metrics().usage.record(client().caller().name(), layer, nanos);
+                        worker.metrics().recent.record(loggedIn, channel, error == null ? null : error.code(), nanos);
                     }
                     fill(slot, version3, error == null ? reply : failure(error));
                     advance();

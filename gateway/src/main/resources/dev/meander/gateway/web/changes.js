@@ -2,6 +2,8 @@
 
 import {indexOf} from './curve.js';
 
+const SERVERS_NAMED = 8;
+
 export function changesBetween(before, after) {
   const old = new Map(before.map(range => [range.id, range]));
   const changes = [];
@@ -23,9 +25,14 @@ export function changesBetween(before, after) {
 export function serverChanges(before, after) {
   const was = new Map(before.map(node => [node.name, node.state]));
   const changed = Map.groupBy(after.filter(node => was.get(node.name) !== node.state), node => node.state);
-  const left = before.filter(({name}) => !after.some(node => node.name === name));
+  const remaining = new Set(after.map(node => node.name)), left = before.filter(({name}) => !remaining.has(name));
   if (left.length) changed.set('gone', left);
-  return [...changed].map(([state, nodes]) => ({state, text: nodes.map(node => node.name).join(', ')}));
+  return [...changed].map(([state, nodes]) => ({state, text: someOf(nodes)}));
+}
+
+function someOf(nodes) {
+  const named = nodes.slice(0, SERVERS_NAMED).map(node => node.name).join(', ');
+  return nodes.length > SERVERS_NAMED ? `${named} and ${nodes.length - SERVERS_NAMED} more` : named;
 }
 
 /** Range ids are long and random, so their last digits are enough to tell them apart by eye. */

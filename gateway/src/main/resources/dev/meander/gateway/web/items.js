@@ -1,8 +1,9 @@
 // Shows the items of the chosen layer: from tiles while the view has many, and else from a watch, as they move.
 
+import {ABOVE, inspect} from './inspect.js';
 import {Outlines} from './shapes.js';
 import {DOT, TileLayer} from './tiles.js';
-import {$, api, call, compact, element, nearestCopy, plural} from './view.js';
+import {$, api, call, compact, element, keep, kept, nearestCopy, plural} from './view.js';
 
 const MAX_WATCHED = 2000;
 const MAX_SUGGESTED = 1000;
@@ -24,6 +25,7 @@ export function enableItems(map) {
   let tiles = null, outlines = null, following = new AbortController();
 
   function choose() {
+    keep({layer: $('shown').value});
     tiles?.remove();
     tiles = $('shown').value ? new TileLayer($('shown').value, fail) : null;
     outlines?.remove();
@@ -71,7 +73,9 @@ export function enableItems(map) {
       if (byId.size > 2 * MAX_WATCHED) return showTiles();
       const place = () => [item.lat, nearestCopy(item.lon, map.getCenter().lng)];
       if (event === 'enter') {
-        byId.set(item.id, L.circleMarker(place(), {...DOT, className: 'item'}).bindTooltip(element('span', '', item.id)));
+        const dot = L.circleMarker(place(), {...DOT, className: 'item', bubblingMouseEvents: false});
+        dot.on('click', () => inspect(map, {...item, lat: dot.getLatLng().lat, lon: dot.getLatLng().lng}));
+        byId.set(item.id, dot.bindTooltip(element('span', '', item.id), ABOVE));
         if (ready) dots.addLayer(byId.get(item.id));
       } else if (event === 'update') {
         byId.get(item.id).setLatLng(place());
@@ -108,6 +112,10 @@ export function enableItems(map) {
   $('shown').addEventListener('change', choose);
   // The list needs all ground, so its failure says nothing of the items in view.
   $('shown').addEventListener('focus', () => suggestLayers().catch(() => $('layers').replaceChildren()));
+  if (kept.layer) {
+    $('shown').value = kept.layer;
+    choose();
+  }
 }
 
 async function suggestLayers() {

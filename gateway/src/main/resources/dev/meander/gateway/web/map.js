@@ -1,16 +1,23 @@
 // The live map: asks for the cluster's status every second and draws it.
 
-import {changesBetween, nameOf, serverChanges} from './changes.js';
+import {areCallsFailing, pollActivity} from './activity.js';
+import {changesBetween, serverChanges} from './changes.js';
 import {indexOf, positionOf, positionOfKey, widthOf} from './curve.js';
+import {loadOf, showBusiest} from './hot.js';
 import {doubtItems, enableItems} from './items.js';
 import {CurveLayer, seaLayer} from './layers.js';
 import {enableSearch} from './search.js';
-import {isRunning, showBadge, showNotices, showProblems, troubleOf} from './trouble.js';
-import {$, api, colourOf, compact, element, nearestCopy, plural, serverLabel, timeOfDay, tinted} from './view.js';
+import {showServers, slowOnes, warningsOfServers} from './servers.js';
+import {isRunning, showBadge, showLines, showProblems, troubleOf} from './trouble.js';
+import {$, api, colourOf, compact, element, keep, kept, nearestCopy, plural, timeOfDay} from './view.js';
 
 const POLL_MS = 1000;
+/** Between two requests for the ranges: 10 s for 20,000 of them. */
+const MS_A_RANGE = 0.5;
 const LATE_MS = 3000, TIMEOUT_MS = 10000;
 const EVENTS_SHOWN = 8;
+/** From this heat on, a range's point is in the midst of its load, and worth a close look however wide the range is. */
+const FOCUSED_HEAT = 0.01, CROWD_ZOOM = 10;
 const LAST_SEA_ZOOM = 7;
 const HEAT_RAMP = [[40, 60, 130], [130, 60, 170], [230, 80, 100], [255, 160, 50], [255, 240, 140]];
 const GREY = [110, 110, 110];
@@ -25,11 +32,15 @@ const pin = L.circleMarker([0, 0], {radius: 9, color: '#fff', fill: false, inter
 // As the control range last reported them. `outage` says why there is no newer report, if there is none.
 // Until its first report, they are what some server has heard, which has no figures.
 let nodes = [], ranges = [], outage = null, reported = false;
+// The ranges of every kind, when they were asked for, the gist of that status, and the warnings about them.
+let all = [], rangesAsked = -Infinity, summary = '', hot = [];
 // Those of the ranges that do not serve.
 let failing = [];
 // Where the pointer is in the map's frame, or null.
 let pointer = null;
 
+$('token').value = sessionStorage.getItem('token') ?? '';
+$('token').addEventListener('input', () => sessionStorage.setItem('token', $('token').value));
 followAddress();
 ground.addTo(map);
 L.control.scale({imperial: false}).addTo(map);
@@ -37,6 +48,7 @@ enableSearch(map);
 enableItems(map);
 addSea();
 poll();
+pollActivity();
 addEventListener('hashchange', followAddress);
 // Leaflet follows only the window's size, but in a narrow window the search card takes its room from the map.
 new ResizeObserver(() => map.invalidateSize()).observe($('map'));
@@ -49,7 +61,7 @@ map.on('mousemove mouseout', ({type, containerPoint}) => {
 map.on('moveend', () => {
   const {lat, lng} = map.getCenter();
   pin.setLatLng([pin.getLatLng().lat, nearestCopy(pin.getLatLng().lng, lng)]);
-  history.replaceState(null, '', `#${lat.toFixed(5)},${lng.toFixed(5)},${map.getZoom()}`);
+  keep({}, `#${lat.toFixed(5)},${lng.toFixed(5)},${map.getZoom()}`);
 });
 
 /** The address may end in #lat,lon,zoom, and then in a word with which to mark that place. */
@@ -60,8 +72,11 @@ function followAddress() {
   if (parts[3]) {
     // Unlike decodeURIComponent, this leaves a lone percent sign as it is.
     const label = new URLSearchParams(`=${parts.slice(3).join().replace(/[+&]/g, encodeURIComponent)}`).get('');
-    pin.setLatLng([lat, lon]).addTo(map).unbindTooltip()
-      .bindTooltip(element('b', '', label), {permanent: true, direction: 'top', offset: [0, -8]});
+    keep({pin: {lat, lon, label}});
+  }
+  if (kept.pin) {
+    pin.setLatLng([kept.pin.lat, nearestCopy(kept.pin.lon, lon)]).addTo(map).unbindTooltip()
+      .bindTooltip(element('b', '', kept.pin.label), {permanent: true, direction: 'top', offset: [0, -8]});
   }
 }
 
@@ -81,14 +96,16 @@ async function addSea() {
 
 async function poll() {
   const late = setTimeout(() => {
-    showBadge(outage ?? 'no answer', {bad: true, stale: true});
+    showBadge(outage ?? 'no answer', {bad: true, stale: true, unheard: true});
     doubtItems(true);
   }, LATE_MS);
   try {
-    if (!document.hidden) update(await api('v1/status', TIMEOUT_MS));
+    if (!document.hidden) await refresh();
   } catch (error) {
     setOutage('no status');
-    showProblems([error.name === 'TimeoutError' ? 'The gateway does not answer.' : error.message], [], goTo);
+    showBadge(outage, {bad: true, stale: true, unheard: true});
+    showProblems([error.message], [], goTo);
+    showLines('warnings', []);
   }
   clearTimeout(late);
   doubtItems(outage !== null || ground.showsAny(failing));
@@ -96,47 +113,62 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
+/** The ranges are nearly all of a status. So where they are many, they are asked for less often, or when the servers' states change. */
+async function refresh() {
+  const isDue = outage || performance.now() - rangesAsked >= all.length * MS_A_RANGE;
+  let status = await api(`v1/status?ranges=${Boolean(isDue)}`, TIMEOUT_MS);
+  if (!isDue) {
+    if (status.current && summaryOf(status) === summary) return showHealth(status);
+    status = await api('v1/status', TIMEOUT_MS);
+  }
+  rangesAsked = performance.now();
+  summary = summaryOf(status);
+  update(status);
+}
+
+function summaryOf({nodes, problems}) {
+  return String([problems.length, ...nodes.map(node => node.state)]);
+}
+
 function setOutage(reason) {
   if (reason !== outage && nodes.length) logEvent('server', reason ? 'bad' : '', reason ?? 'status is back', '');
   outage = reason;
-  if (reason) showBadge(reason, {bad: true, stale: true});
 }
 
 function update(status) {
-  const all = status.ranges.map(range => ({...range, from: positionOfKey(range.start), to: positionOfKey(range.end)}));
-  const sentences = ({what, remedy}) => `${what} ${remedy}`;
-  showProblems(status.problems.map(sentences), all, goTo);
-  showNotices(status.notices.map(sentences));
+  all = status.ranges;
   setOutage(status.current ? null : 'control range down');
-  if (outage) showNodes(status.nodes);
+  hot = outage ? [] : showBusiest(all, goTo);
+  showHealth(status);
   if (outage && reported) return paintRanges();
   const before = reported && {nodes, ranges};
   reported = !outage;
   nodes = status.nodes;
-  ranges = all.filter(range => range.kind === 'ground').sort((a, b) => a.from - b.from || a.to - b.to);
+  ranges = all.filter(range => range.kind === 'ground')
+    .map(range => Object.assign(range, {from: positionOfKey(range.start), to: positionOfKey(range.end)}))
+    .sort((a, b) => a.from - b.from || a.to - b.to);
   showColourChoices();
   paintRanges();
   if (!reported) return;
-  showBadge(`${nodes.filter(node => node.state === 'up').length} of ${plural(nodes.length, 'server')} up`,
-    {bad: status.problems.length > 0, stale: false});
   showTotals(status.totals);
-  showNodes(nodes);
-  showBusiest();
   if (!before) return;
   changesBetween(before.ranges, ranges).slice(-EVENTS_SHOWN).forEach(announce);
   for (const {state, text} of serverChanges(before.nodes, nodes)) logEvent('server', state === 'up' ? '' : 'bad', state, text);
 }
 
-/** The buttons stay and only their contents change, so that a click or the focus outlasts an update. */
-function showBusiest() {
-  const busiest = ranges.filter(range => range.heat >= 0.001).sort((a, b) => b.heat - a.heat).slice(0, 3);
-  const rows = $('busiest').children;
-  while (rows.length > busiest.length) rows[rows.length - 1].remove();
-  busiest.forEach((range, at) => {
-    if (!rows[at]) $('busiest').append(element('li', '', element('button', '')));
-    Object.assign(rows[at].firstChild, {title: range.id, onclick: () => goTo(range)})
-      .replaceChildren(element('span', '', nameOf(range)), element('span', 'dim', loadOf(range)));
-  });
+/** All that needs no ranges. */
+function showHealth({nodes, problems, notices}) {
+  const sentences = ({what, remedy}) => `${what} ${remedy}`;
+  showProblems(problems.map(sentences), all, goTo);
+  showLines('notices', notices.map(sentences));
+  showServers(nodes, !outage);
+  const warnings = [...warningsOfServers(nodes), ...hot, ...areCallsFailing() ? ['Calls through this gateway are failing.'] : []];
+  showLines('warnings', warnings);
+  if (outage) return showBadge(outage, {bad: true, stale: true});
+  const up = nodes.filter(node => node.state === 'up').length, slow = slowOnes(nodes);
+  const text = slow.length === 0 ? `${up} of ${plural(nodes.length, 'server')} up`
+    : `${up} of ${nodes.length} up, ${slow.length === 1 ? slow[0].name : slow.length} slow`;
+  showBadge(text, {bad: problems.length > 0, warn: warnings.length > 0 || up < nodes.length, stale: false});
 }
 
 function showTotals({splits, merges, moves}) {
@@ -144,19 +176,6 @@ function showTotals({splits, merges, moves}) {
   const totals = {items: sum('items'), ranges: ranges.length, 'writes/s': sum('writes_per_s'), splits, merges, moves};
   $('totals').replaceChildren(...Object.entries(totals).map(
     ([name, value]) => element('div', '', element('dd', '', compact(value)), element('dt', '', name))));
-}
-
-function showNodes(nodes) {
-  const fullest = Math.max(1, ...nodes.map(node => node.items));
-  const byZone = (a, b) => `${a.zone} ${a.name}`.localeCompare(`${b.zone} ${b.name}`, 'en', {numeric: true});
-  const troubledFirst = (a, b) => (a.state === 'up') - (b.state === 'up');
-  $('nodes').replaceChildren(...nodes.toSorted(byZone).sort(troubledFirst).map(node => {
-    const bar = tinted(element('span', 'bar'), node.name);
-    bar.style.width = `${100 * node.items / fullest}%`;
-    return element('li', '', serverLabel(node.name), element('span', 'dim', node.zone),
-      node.state !== 'up' ? element('span', 'bad', node.state) : outage ? element('span', '', 'up') : bar,
-      element('span', '', outage ? '' : compact(node.items)));
-  }));
 }
 
 function showColourChoices() {
@@ -213,16 +232,15 @@ function logEvent(topic, className, kind, text) {
   return line;
 }
 
-function goTo(range) {
-  map.fitBounds(L.latLng(range.lat, range.lon).toBounds(4 * widthOf(range)));
+function goTo({id}) {
+  const range = ranges.find(each => each.id === id);
+  if (!range) return;
+  const point = L.latLng(range.lat, range.lon), zoom = map.getBoundsZoom(point.toBounds(4 * widthOf(range)));
+  map.setView(point, range.heat >= FOCUSED_HEAT ? Math.max(zoom, CROWD_ZOOM) : zoom);
 }
 
 function describePointed() {
   const range = pointer && ranges[indexOf(ranges, positionOf(map.containerPointToLatLng(pointer)))];
   const figures = () => outage ?? `${compact(range.items)} items · ${loadOf(range)}`;
   $('pointed').textContent = range ? `Range ${range.id} on ${range.replicas.join(', ')} · ${figures()}` : '';
-}
-
-function loadOf(range) {
-  return `${compact(Math.round(range.writes_per_s))} writes/s, ${(range.read_micros_per_s / 1e4).toFixed(1)}% search CPU`;
 }

@@ -1,12 +1,14 @@
 // A click or a typed place runs a search, and shows its circle, its covering, its items and the servers asked.
 
 import {positionOfKey} from './curve.js';
+import {ABOVE, coveredWidth, inspect, readItem} from './inspect.js';
 import {CurveLayer, circleLayer} from './layers.js';
-import {$, api, call, element, metres, nearestCopy, plural, serverLabel, timeOfDay} from './view.js';
+import {$, api, element, metres, nearestCopy, plural, serverLabel, timeOfDay} from './view.js';
 
 const AUTO_RADIUS_PIXELS = 80;
 /** Each value takes a request, so only these few are fetched unasked. */
 const VALUES_SHOWN = 7;
+const FOUND = {radius: 2, weight: 0.5, color: '#0b1220', fillColor: '#fff', fillOpacity: 1, bubblingMouseEvents: false};
 /** Latitude and longitude in decimal degrees, each with a sign or the letter of its side, as in 33.87° S, 151.21° E. */
 const PLACE = /^([-+]?[\d.]+)\s*°?\s*([NS])?[\s,]+([-+]?[\d.]+)\s*°?\s*([EW])?$/;
 
@@ -15,12 +17,13 @@ export function enableSearch(map) {
   const marks = L.layerGroup().addTo(map);
   let dots = [], newest = 0;
 
-  async function search() {
+  async function search(typed) {
     const centre = typedPlace();
     $('place').setCustomValidity(centre ? '' : 'Give a latitude and a longitude, such as 52.52, 13.4');
     if (!$('search').reportValidity()) return;
     const inView = L.latLng(centre.lat, nearestCopy(centre.lng, map.getCenter().lng));
-    if (!map.getBounds().contains(inView)) map.panTo(inView, {animate: false});
+    const isCovered = map.latLngToContainerPoint(inView).x > map.getSize().x - coveredWidth(map);
+    if (!map.getBounds().contains(inView) || (typed && isCovered)) map.panTo(inView, {animate: false});
     clear();
     const mine = newest;
     const radius = $('radius').value === '' ? autoRadius(map, centre) : $('radius').value * 1000;
@@ -46,8 +49,11 @@ export function enableSearch(map) {
       {from: positionOfKey(start), to: positionOfKey(end), fill: [255, 255, 255, 36], edge: [255, 255, 255, 130]})));
     dots = items.map(item => {
       const tip = element('span', '', `${item.layer}/${item.id} `);
-      return L.circleMarker([item.lat, item.lon], {radius: 2, weight: 0.5, color: '#0b1220', fillColor: '#fff', fillOpacity: 1})
-        .bindTooltip(tip).once('tooltipopen', async () => tip.append(await valueOf(item))).addTo(marks);
+      return L.circleMarker([item.lat, item.lon], FOUND).on('click', () => inspect(map, item))
+        .bindTooltip(tip, ABOVE).once('tooltipopen', async ({tooltip}) => {
+          tip.append(await valueOf(item));
+          tooltip.update();
+        }).addTo(marks);
     });
     followView();
     const found = count === Number($('limit').value) ? `Nearest ${count}` : plural(count, 'item');
@@ -57,8 +63,8 @@ export function enableSearch(map) {
       ...explain.servers.map(serverLabel));
     $('results').replaceChildren(...items.map((item, at) => {
       const value = element('span', 'value dim');
-      const row = element('li', '',
-        element('span', 'dim', metres(item.distance_m)), element('span', 'name', `${item.layer}/${item.id}`), value);
+      const name = Object.assign(element('button', 'name', `${item.layer}/${item.id}`), {type: 'button', onclick: () => inspect(map, item)});
+      const row = element('li', '', element('span', 'dim', metres(item.distance_m)), name, value);
       const fill = async () => value.replaceChildren(await valueOf(item));
       if (at < VALUES_SHOWN) fill();
       else row.addEventListener('pointerenter', fill, {once: true});
@@ -86,12 +92,12 @@ export function enableSearch(map) {
   map.on('moveend', followView);
   map.on('click', ({latlng}) => {
     $('place').value = `${latlng.lat.toFixed(6)}, ${latlng.wrap().lng.toFixed(6)}`;
-    search();
+    search(false);
   });
   $('clear').addEventListener('click', clear);
   $('search').addEventListener('submit', event => {
     event.preventDefault();
-    search();
+    search(true);
   });
 }
 
@@ -109,11 +115,8 @@ function autoRadius(map, centre) {
 }
 
 /** The start of its value as a text, or an element that says why there is none. */
-async function valueOf({layer, id}) {
-  // A browser would take the names . and .. out of a path.
-  const reads = [{op: 'get', layer, id, preview: true}];
-  const item = await call('v1/reads', undefined, {reads}).then(async response => (await response.json()).results[0])
-    .catch(error => ({error}));
+async function valueOf(found) {
+  const item = await readItem(found, true);
   if (item.error) return element('span', 'bad', `not read: ${item.error.message}`);
   return item.value_base64 ? '(binary)' : [...item.value ?? ''].slice(0, 60).join('');
 }

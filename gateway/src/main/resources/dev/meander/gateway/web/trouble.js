@@ -14,16 +14,17 @@ export function troubleOf({replicas, old_disks, failing}, running) {
   return failing || 2 * present <= voters ? 'failing' : present < voters ? 'risk' : null;
 }
 
-/** `stale` greys out the figures and the map, which then show the past. */
-export function showBadge(text, {bad, stale}) {
+/** `stale` greys out the figures and the map, which then show the past. `unheard` does so with the servers' states too. */
+export function showBadge(text, {bad, warn = false, stale, unheard = false}) {
   if ($('health').textContent !== text) $('health').textContent = text;
-  $('health').classList.toggle('bad', bad);
+  $('health').className = `badge ${bad ? 'bad' : warn ? 'warn' : ''}`;
+  document.body.classList.toggle('unheard', unheard);
   document.body.classList.toggle('stale', stale);
 }
 
-/** Notices are oddities of the setup, such as settings that differ. They do not turn the badge red. */
-export function showNotices(texts) {
-  if (texts.join('') !== $('notices').textContent) $('notices').replaceChildren(...texts.map(text => element('li', '', text)));
+/** For the warnings, which turn the badge amber, and the notices, which are oddities of the setup and do not. */
+export function showLines(id, texts) {
+  if (texts.join('') !== $(id).textContent) $(id).replaceChildren(...texts.map(text => element('li', '', text)));
 }
 
 /** Ranges that the texts name get the map's names, and those on the ground become buttons that call `goTo`. */

@@ -4,6 +4,7 @@ import dev.meander.protocol.Link;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.Report;
 
 /** Hears of each reply to a {@link Caller}, on the thread that sends it. It must be quick, and changes nothing. */
 public interface CallMonitor {
@@ -16,5 +17,8 @@ public interface CallMonitor {
     default void answeredWhole(Link link, QueryRequest query, int rowBytes, long nanos) {}
 
     /** In place of that, for a request that has not been parsed. */
-    default void refused(Message.BodyCase request, Failure why) {}
+    default void refused(Link link, Ticket ticket, Message.BodyCase request, Failure why) {}
+
+    /** Adds the calls since the last time, if it counts any. From the loop. */
+    default void addTally(Report.Builder report) {}
 }

@@ -9,6 +9,7 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Rate;
 import dev.meander.server.base.Services;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +33,8 @@ public final class SplitPolicy {
     public static final double CROWD_DENSITY = 4;
 
     private static final int SAMPLE = 512;
+    private static final int FOCUS_SAMPLE = 15;
+    private static final double FOCUSED_HEAT = 0.01;
     private static final int MAX_WAYS = 8;
     private static final int MAX_HOT_WAYS = 16;
     private static final int MIN_ITEMS_PER_HOT_PART = 64;
@@ -128,6 +132,24 @@ public final class SplitPolicy {
                 .setRepeatedMicros((float) repeated(readMicros))
                 .setHotReadMicros((float) range.policy().hotReadMicros())
                 .setUnmeasured(!isMeasured(services.loop().nanos()));
+        if (heat >= FOCUSED_HEAT && services.version().current() >= Protocol.SINCE_0_7) {
+            describeFocus(load, range.policy().heat(loadWrites(), 0) >= heat / 2);
+        }
+    }
+
+    /** The median of the last few keys that were written, or else searched. */
+    private void describeFocus(RangeLoad.Builder load, boolean byWrites) {
+        long count = byWrites ? writeCount : searchCount;
+        long[] cells = LongStream.range(Math.max(0, count - FOCUS_SAMPLE), count)
+                .mapToObj(at ->
+                        byWrites ? written[(int) (at % SAMPLE)] : new Key(searched[(int) (at % SAMPLE)].cell(), 0))
+                .filter(span::contains)
+                .mapToLong(Key::cell)
+                .sorted()
+                .toArray();
+        if (cells.length > 0) {
+            load.setFocus(cells[cells.length / 2]);
+        }
     }
 
     void tick(long nowNanos, double readMicros) {
