@@ -187,7 +187,7 @@ final class BackupCommands {
             if (!dryRun) {
                 // Checking may take minutes, so a cluster that is misnamed or down fails first.
                 try (MeanderClient client = connect()) {
-                    client.async().ready().join();
+                    requireWritable(client);
                 }
             }
             if (Archive.isIn(dir)) {

@@ -234,8 +234,7 @@ final class ImportCommand extends ClientCommand implements Report {
         // A client's thread sends rows half as fast as this one reads them.
         try (MeanderClient client = cluster.connect();
                 MeanderClient second = cluster.connect()) {
-            // Fails soon where there is no cluster, which the loader would wait for.
-            client.async().ready().join();
+            requireWritable(client);
             if (!noLayout && size() >= MIN_LAYOUT_BYTES) {
                 layOut(client);
             }

@@ -11,6 +11,8 @@ import dev.meander.client.Write;
 import dev.meander.geo.Geometry;
 import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -93,6 +95,26 @@ class MirrorCommandsTest {
                             .version())
                     .isGreaterThan(from.put("zones", "later", 1, 2, new byte[0]).version());
         }
+    }
+
+    @Test
+    void anImportOrARestoreAtAStandbyIsRefusedBeforeItLoads() throws InterruptedException, IOException {
+        Path file = Files.writeString(dir.resolve("one.csv"), "id,lat,lon\na,1,2\n");
+        Path backup = dir.resolve("backup");
+        on(source.dir(), "import", file).ok();
+        on(source.dir(), "backup", backup).ok();
+        CompletableFuture<Run> mirror = mirror();
+        try (MeanderClient to = standby.connect()) {
+            awaitWhole(to, mirror);
+        }
+
+        on(standby.dir(), "import", file).exits(Exit.UNAVAILABLE, "a standby, so nothing was loaded");
+        on(standby.dir(), "restore", backup, "--layer", "default", "--into", "old")
+                .exits(Exit.UNAVAILABLE, "a standby, so nothing was loaded");
+
+        on(standby.dir(), "promote", "--accept-loss").ok();
+        mirror.join().exits(Exit.CONFLICT, "promoted");
+        on(standby.dir(), "import", file).ok();
     }
 
     private CompletableFuture<Run> mirror() {
