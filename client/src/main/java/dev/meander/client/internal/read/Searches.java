@@ -85,7 +85,7 @@ public final class Searches {
     }
 
     private static Query everything(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
-        WholeAnswer results = new WholeAnswer(scope, search.area);
+        CollectedRows results = new CollectedRows(scope, search.area);
         return new Query(
                 scope,
                 trace,

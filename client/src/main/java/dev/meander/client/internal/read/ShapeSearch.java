@@ -57,7 +57,7 @@ public final class ShapeSearch {
     }
 
     private Query query() {
-        WholeAnswer results = new WholeAnswer(scope, search.area);
+        CollectedRows results = new CollectedRows(scope, search.area);
         Query query = new Query(scope, trace, search, results, () -> take(results.all));
         // The covering of a point may reach over a border, but only one range has its shapes.
         Key key = new Key(search.centre.cell(), 0);

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The rows of an answer that is given whole. */
-final class WholeAnswer extends DistinctRows {
+final class CollectedRows extends DistinctRows {
     final List<Chunk> all = new ArrayList<>(2);
 
-    WholeAnswer(Scope scope, Area area) {
+    CollectedRows(Scope scope, Area area) {
         super(scope, area);
     }
 
