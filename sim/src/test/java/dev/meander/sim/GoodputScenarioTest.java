@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,6 +74,30 @@ class GoodputScenarioTest {
         offer(capacity / 2, 10);
         assertThat(errors).isEmpty();
         victim.start();
+        end();
+    }
+
+    @Test
+    void aPauseTooShortForAnElectionRefusesNoWrite() {
+        begin(1, 3);
+        int load = 7 * capacity() / 10;
+        offer(load, 1);
+        Runnable resume = stage.cluster.machines.getLast().pause();
+        offerForMillis(load, 900);
+        resume.run();
+        offer(load, 6);
+        assertThat(errors).isEmpty();
+        end();
+    }
+
+    @Test
+    void aSecondAtTwiceCapacityRefusesNoWrite() {
+        begin(1, 3);
+        int capacity = capacity();
+        offer(capacity / 2, 1);
+        offer(2 * capacity, 1);
+        offer(capacity / 2, 4);
+        assertThat(errors).isEmpty();
         end();
     }
 
@@ -151,7 +176,11 @@ class GoodputScenarioTest {
     }
 
     private void offer(int perSecond, int seconds) {
-        for (long milli = 0; milli < 1000L * seconds; milli++) {
+        offerForMillis(perSecond, 1000 * seconds);
+    }
+
+    private void offerForMillis(int perSecond, int millis) {
+        for (long milli = 0; milli < millis; milli++) {
             for (long i = milli * perSecond / 1000; i < (milli + 1) * perSecond / 1000; i++) {
                 long began = stage.world.now();
                 stage.world.pick(clients).write(List.of(move()), outcomes -> {

@@ -37,8 +37,17 @@ public final class Window {
     /** A standstill so soon after another is no stall, but the queue's way of finishing. */
     private static final long LUMPS_NANOS = 3 * STANDSTILL_NANOS;
 
-    /** For how long a late line must move without getting shorter, before it is taken for an overload. */
+    /** For how long a late line must move without getting shorter, before it counts as growing. */
     private static final long PATIENCE_NANOS = 700_000_000;
+
+    /** The work that a burst may leave in a line, or a stall that is too short to be seen as a failure. */
+    private static final long BURST_NANOS = 2_000_000_000;
+
+    /** Until a line is so far behind, too few writes have finished to say how much work it holds. */
+    private static final long UNSURE_NANOS = 1_000_000_000;
+
+    /** Longer than clients take to send the writes that such a stall has held up. */
+    private static final long LASTING_NANOS = 4_000_000_000L;
 
     private static final int FEW_INVITATIONS = 32;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
@@ -71,10 +80,17 @@ public final class Window {
     private boolean stuck;
     private boolean due;
 
-    /** Since when the line has been late and moving, and how long it was then. */
+    /** When the line, late and moving, was last measured, and how long it was then. */
     private long watchedNanos;
 
     private int watchedLength;
+    private boolean growing;
+
+    /** Since when it has been late and moving, and how many writes have finished since. */
+    private long standingNanos;
+
+    private long finishedStanding;
+
     private long sheddingUntilNanos = LONG_AGO;
 
     private int finishedInTick;
@@ -139,6 +155,7 @@ public final class Window {
         }
         finishedNanos = nowNanos;
         finishedInTick += writes;
+        finishedStanding += writes;
     }
 
     /**
@@ -161,11 +178,26 @@ public final class Window {
         finishedInTick = 0;
         boolean standing = lineIsLate && isMoving(now) && !excused;
         if (!standing || (now - watchedNanos >= PATIENCE_NANOS && finishedNanos > watchedNanos)) {
-            sheddingUntilNanos = standing && line.size() >= watchedLength ? now + PATIENCE_NANOS : sheddingUntilNanos;
+            growing = standing && line.size() >= watchedLength;
             watchedNanos = now;
             watchedLength = line.size();
         }
+        standingNanos = standing ? standingNanos : now;
+        finishedStanding = standing ? finishedStanding : 0;
+        if (growing && !mayPass(now)) {
+            growing = false;
+            sheddingUntilNanos = now + PATIENCE_NANOS;
+        }
         proceed();
+    }
+
+    /** Whether a growing line could still be that of a burst. One that has lately been refusing has met the same overload again. */
+    private boolean mayPass(long now) {
+        long stoodNanos = now - standingNanos;
+        boolean small = line.size() * stoodNanos <= finishedStanding * BURST_NANOS;
+        return (small || now - line.element().sinceNanos <= UNSURE_NANOS)
+                && stoodNanos <= LASTING_NANOS
+                && now - sheddingUntilNanos > LASTING_NANOS;
     }
 
     private boolean hasRoom() {

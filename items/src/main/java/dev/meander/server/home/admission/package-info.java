@@ -16,8 +16,9 @@
  *       servers would push each other's up.
  *   <li><b>A late line refills the window evenly.</b> Writes that go together finish together, and each server on their way would
  *       idle while the others work.
- *   <li><b>A late line that moves for 700 ms without getting shorter is an overload.</b> From then on, a write that has
- *       waited 250 ms is refused. A stalled line does not move, and that of a burst gets shorter.
+ *   <li><b>A late line that moves for 700 ms without getting shorter is an overload, unless it could be a burst.</b> From then on, a
+ *       write that has waited 250 ms is refused. A stalled line does not move. That of a burst gets shorter, but not at once: clients let
+ *       a burst out through their own windows, and so they do the backlog of a short stall. So a line may grow to 2 s of work, for up to 4 s.
  *   <li><b>No overload begins for 8 s after a peer dies or begins to straggle,</b> while the ranges of an import are loaded, or while
  *       a crowd is being spread. Those backlogs come from elsewhere in waves, and pass.
  *   <li><b>A queue that holds a write for longer than a failure explains takes none</b> ({@code Failover}).

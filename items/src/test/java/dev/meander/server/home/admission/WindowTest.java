@@ -7,6 +7,7 @@ import dev.meander.wire.Failure;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules, in front of a model queue that finishes so many writes each millisecond. */
@@ -165,6 +166,16 @@ class WindowTest {
         run(1, 20_000, CAPACITY);
         run(2100, 0, CAPACITY);
         assertThat(finished).isEqualTo(20_000 - CAPACITY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 700", "20, 1400", "14, 3500"})
+    void soIsOneThatComesLittleByLittle(int offered, int millis) {
+        run(1000, CAPACITY / 2, CAPACITY);
+        run(millis, offered, CAPACITY);
+        assertThat(refused + handedBack).isZero();
+        run(5000, CAPACITY / 2, CAPACITY);
+        assertThat(refused + handedBack).isZero();
     }
 
     @Test
