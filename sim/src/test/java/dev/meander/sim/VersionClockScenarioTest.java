@@ -30,6 +30,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionClockScenarioTest {
     @Test
+    void aServerThatRestartsWithItsClockBehindEndsNoWriteInDoubt() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), stage.town.place());
+        Machine leader = stage.leader(bike(0).stored().homeKey());
+        List<Machine> others = stage.cluster.machines.stream()
+                .filter(machine -> !machine.equals(leader))
+                .toList();
+        Machine behind = others.getFirst();
+        behind.stop(true);
+        behind.computer.jumpWallClock(-60 * SECONDS);
+        stage.world.runFor(5 * SECONDS);
+        stage.put(bike(0), stage.town.place());
+
+        CompletableFuture<List<Outcome>> outcomes = new CompletableFuture<>();
+        Runnable resume = leader.pause();
+        stage.client.write(List.of(Edit.put(bike(0), stage.town.place())), outcomes::complete);
+        Runnable mend = stage.cluster.network.separate(
+                List.of(behind.computer), List.of(leader.computer, others.getLast().computer));
+        behind.start();
+        stage.world.runFor(1500 * MILLIS);
+        mend.run();
+        resume.run();
+
+        assertThat(await(stage, outcomes).getFirst().error()).isNull();
+    }
+
+    @Test
     void anItemInDoubtCanBeWrittenAfterAllServersRestart() {
         Stage stage = new Stage(1, 3, Map.of());
         stage.put(bike(0), stage.town.place());

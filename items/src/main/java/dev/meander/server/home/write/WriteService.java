@@ -52,6 +52,9 @@ public final class WriteService {
     /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
     private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 8192;
 
+    private static final Failure STAMP_AHEAD =
+            Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
+
     /** Deletes of expired items that run at once, which each tick tops up. */
     private static final int MAX_EXPIRING = 8192;
 
@@ -109,6 +112,11 @@ public final class WriteService {
             HomeLeader leader = home == null ? null : leaderOf(home);
             if (leader == null) {
                 outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
+                continue;
+            }
+            // Only a leader can say. A server that has just started has yet to hear of the others' clocks.
+            if (!services.clock().admitsStamp(write.getOutranksDoubt() ? write.getStampedAt() : write.getStamp())) {
+                outcomes.set(i, HomeLeader.failed(STAMP_AHEAD));
                 continue;
             }
             RangeDescriptor range = requireNonNull(home).descriptor();
@@ -300,9 +308,6 @@ public final class WriteService {
                         || ShapeWrites.hasZones(write))
                 && services.version().current() < Protocol.SINCE_0_7) {
             return Wire.failure(Failure.Code.NOT_SENT, "this server has yet to hear of the cluster's upgrade");
-        }
-        if (!services.clock().admitsStamp(write.getOutranksDoubt() ? write.getStampedAt() : write.getStamp())) {
-            return Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
         }
         if (Integer.toUnsignedLong(write.getFolded()) > RequestLimits.MAX_FOLDED) {
             return Wire.failure(
