@@ -44,3 +44,34 @@ The first query written for PostGIS was unfair by a factor of 30, since its plan
 | The same with the rating first in the index, which the bench now uses | 2.7 |
 
 For routes only one form was tried. It finds all items before it takes the first 20.
+
+## Routes that keep passing one place
+
+Laps, a shuttle, or the track of a parked vehicle made a search take tens of seconds. A ball over consecutive edges rules out nothing when all of them lie in one place, so each row was measured against thousands.
+
+| Design | Verdict |
+|---|---|
+| Refuse or simplify such a route | It changes the answer, or leaves the work to the caller. |
+| Balls over edges that are sorted by place | A ball around a long edge is as wide as it is long. Not built. |
+| Turned boxes for every route | They take 15 times as long to build, and an ordinary route is built for each search. |
+| **Turned boxes for the stretches that are tangled** | A stretch of 512 edges or more that is 32 times as long as its ball is wide (`Tangle`). |
+
+Exact repeats are dropped, since the first pass counts. Edges on one line are all equally near, and no box parts them. So the search of a tangle passes over what is less than half a micrometre nearer. It then must not begin
+at the last row's edge, or the server and the client could differ by that much.
+
+Each route has 32,000 vertices and a width of 50 m, and the rows lie within 80 m of its middle. The machine was busy, so the counts are surer than the times. They are of edges, and now of boxes too. The sums of all distances and places were the same to the last bit.
+
+| The route | Measured for a row: before | After | µs a row: before | After, best and worst of two |
+|---|---|---|---|---|
+| To and fro between two points | 32,000 | 4 | 582 | 1.0, 1.6 |
+| The same, with 3 m of noise | 32,119 | 324 | 790 | 15, 25 |
+| Laps of 400 m, with that noise | 5,665 | 481 | 422 | 46, 166 |
+| Random points of one line | 25,080 | 37 | 722 | 0.5, 0.6 |
+| Standing still | 9,984 | 1 | 188 | 0.2, 0.4 |
+| Parked, with 20 m of noise | 3,078 | 1,289 | 315 | 54, 86 |
+| **16,000 straight spokes from one depot** | 35,512 | 10,647 | 1,074 | 385, 485 |
+
+Building such a route takes about 50 ms in place of 4, and each page of an answer sends it again. So a server keeps the last large one.
+
+**Spokes gain little,** since a box around a fan is as wide at its hub as at its rim. Nor does anything help at the centre of a ring, where all edges are about as near. For those the server still gives up a ranked search, and both ends still work in slices.
+The two tests of that went to and fro, which no longer reaches it, and now have a ring.

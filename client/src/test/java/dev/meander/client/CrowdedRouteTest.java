@@ -20,16 +20,21 @@ class CrowdedRouteTest {
         FakeCluster cluster = new FakeCluster(3, 1);
         List<String> ids = IntStream.range(0, ITEMS).mapToObj(i -> "p" + i).toList();
         for (int i = 0; i < ITEMS; i++) {
-            cluster.store.put(Checks.name("a", ids.get(i)), 0.0001, 10 + i * 1e-5, ByteString.EMPTY);
+            cluster.store.put(
+                    Checks.name("a", ids.get(i)),
+                    1e-8 * Math.sin((i + 0.5) / 100),
+                    10 + 1e-8 * Math.cos((i + 0.5) / 100),
+                    ByteString.EMPTY);
         }
         AsyncClient client = cluster.client(options -> options.withPageBytes(pageBytes));
-        Search laps = Search.along(
-                IntStream.range(0, 12_000)
-                        .mapToObj(i -> new Position(0, 10 + i % 2 * 0.01))
+        // The items go round its centre, from where all its edges are about as near.
+        Search ring = Search.along(
+                IntStream.range(0, 12_500)
+                        .mapToObj(i -> new Position(0.001 * Math.sin(i / 2000.0), 10 + 0.001 * Math.cos(i / 2000.0)))
                         .toList(),
-                50);
+                200);
 
-        Answer answer = cluster.loop.await(client.search(limit == 0 ? laps : laps.limit(limit)));
+        Answer answer = cluster.loop.await(client.search(limit == 0 ? ring : ring.limit(limit)));
 
         assertThat(cluster.loop.tasksRun).isGreaterThan(ITEMS);
         assertThat(answer.items()).map(Item::id).isEqualTo(ids);

@@ -7,11 +7,15 @@ import com.google.common.geometry.S2Point;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edges of a route, under a binary tree of balls in the route's order. Distances are straight lines in space, where the globe's radius
- * is 1. So the triangle inequality holds for any point, also one that is only near the globe. Immutable.
+ * is 1. So the triangle inequality holds for any point, also one that is only near the globe. A stretch that keeps passing one place is
+ * searched as a {@link Tangle}, which takes longer to build. Immutable.
  */
 final class Polyline {
     /** The ends of a shorter edge, 60 nm, give it no direction. */
@@ -23,6 +27,9 @@ final class Polyline {
     /** Passes of the route whose distances differ by less count as equally near. */
     private static final double AS_NEAR = Polygon.EDGE_RADIANS;
 
+    /** Thousands of a tangle's edges may be equally near. So none is looked for that is only this much nearer, half a micrometre. */
+    private static final double HARDLY_NEARER = AS_NEAR / 2;
+
     /** More than the rounding of a ball. */
     private static final double MARGIN = 1e-14;
 
@@ -30,6 +37,11 @@ final class Polyline {
     private static final double NEAR_PLANE = 0.1;
 
     private static final double FOOT_STRETCH = 1.01;
+
+    /** So many edges in a row are tangled if they are {@link #TANGLED_PASSES} times as long as their ball is wide. */
+    private static final int TANGLED_EDGES = 512;
+
+    private static final int TANGLED_PASSES = 32;
 
     // An edge is five vectors, and a ball is a vector and a radius.
     private static final int START = 0;
@@ -49,6 +61,9 @@ final class Polyline {
 
     /** That of the edges from one number up to another is at the number where those are halved. */
     private final double[] balls;
+
+    /** By the numbers of the balls that they stand in for. */
+    private final Map<Integer, Tangle> tangles = new HashMap<>();
 
     Polyline(List<Position> vertices) {
         size = vertices.size() - 1;
@@ -81,6 +96,28 @@ final class Polyline {
             start = end;
         }
         enclose(0, size);
+        findTangles(0, size);
+    }
+
+    private void findTangles(int from, int to) {
+        if (to - from < TANGLED_EDGES) {
+            return;
+        }
+        int half = (from + to) >>> 1;
+        // Standing still counts too.
+        double length = (meters[to] - meters[from]) / EARTH_RADIUS_METERS + (to - from) * AS_NEAR;
+        if (length > TANGLED_PASSES * 2 * balls[BALL * half + RADIUS]) {
+            S2Point[] vertices = new S2Point[to - from + 1];
+            Arrays.setAll(vertices, i -> vector(i == 0 ? EDGE * from + START : EDGE * (from + i - 1) + END));
+            tangles.put(half, new Tangle(from, vertices));
+        } else {
+            findTangles(from, half);
+            findTangles(half, to);
+        }
+    }
+
+    private @Nullable Tangle tangleOf(int from, int to) {
+        return to - from < TANGLED_EDGES ? null : tangles.get((from + to) >>> 1);
     }
 
     double meters() {
@@ -160,12 +197,20 @@ final class Polyline {
             if (isBeyond(half, point, distance)) {
                 return -1;
             }
+            Tangle tangle = tangleOf(from, to);
+            if (tangle != null) {
+                First first = new First(distance);
+                tangle.seek(point, first, true);
+                return first.edge == size ? -1 : first.edge;
+            }
             int first = firstWithin(point, distance, from, half);
             return first >= 0 ? first : firstWithin(point, distance, half, to);
         }
 
         /** The distance to the route, if that is less than the most. */
         double nearest(S2Point point, double most) {
+            // Which of a tangle's edges it finds, of those that are about as near, must depend on the point alone.
+            lucky = tangles.isEmpty() ? lucky : 0;
             least = Math.min(most, Math.sqrt(squaredToEdge(lucky, point)));
             tied = false;
             approach(point, 0, size);
@@ -190,10 +235,52 @@ final class Polyline {
                 return;
             }
             int half = (from + to) >>> 1;
-            if (!isBeyond(half, point, least + 2 * AS_NEAR)) {
+            if (isBeyond(half, point, least + 2 * AS_NEAR)) {
+                return;
+            }
+            Tangle tangle = tangleOf(from, to);
+            if (tangle != null) {
+                tangle.seek(point, new Nearest(), false);
+                tied = true;
+            } else {
                 boolean isAhead = dot(EDGE * half + START, point, EDGE * half + HEADING) > 0;
                 approach(point, isAhead ? half : from, isAhead ? to : half);
                 approach(point, isAhead ? from : half, isAhead ? half : to);
+            }
+        }
+
+        private final class Nearest implements Tangle.Seeker {
+            @Override
+            public boolean wants(int first, double squared) {
+                edgesMeasured++;
+                return Math.sqrt(squared) < least - HARDLY_NEARER;
+            }
+
+            @Override
+            public void offer(int edge, S2Point point) {
+                edgesMeasured++;
+                least = Math.min(least, Math.sqrt(squaredToEdge(edge, point)));
+            }
+        }
+
+        private final class First implements Tangle.Seeker {
+            private final double distance;
+            private int edge = size;
+
+            First(double distance) {
+                this.distance = distance;
+            }
+
+            @Override
+            public boolean wants(int first, double squared) {
+                edgesMeasured++;
+                return first < edge && squared <= square(distance);
+            }
+
+            @Override
+            public void offer(int other, S2Point point) {
+                edgesMeasured++;
+                edge = other < edge && squaredToEdge(other, point) <= square(distance) ? other : edge;
             }
         }
     }

@@ -10,11 +10,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CorridorTest {
     private static final int SEEDS = Integer.getInteger("seeds", 3000);
+
+    /** So many further seeds have routes with laps. */
+    private static final int LAPS = SEEDS / 10;
+
     private static final double DEGREE_METERS = Geo.MAX_DISTANCE_METERS / 180;
 
     /** It winds at one scale, and now and then stands still or returns to where it has been. */
@@ -28,6 +35,20 @@ class CorridorTest {
             route.add(Geo.distanceMeters(last.lat(), last.lon(), next.lat(), next.lon()) > 2e7 ? last : next);
         }
         return route;
+    }
+
+    /** Goes round a few of its vertices again and again, exactly or not, and then away. */
+    private static List<Position> withLaps(Places places, double scale) {
+        List<Position> route = route(places, scale);
+        List<Position> lap = route.subList(Math.max(0, route.size() - 2 - places.random.nextInt(4)), route.size());
+        double noise = places.random.nextBoolean() ? 0 : scale * Math.pow(10, places.random.nextDouble(-9, 0));
+        List<Position> all = new ArrayList<>(route);
+        for (int i = 600 + places.random.nextInt(1500); i >= 0; i--) {
+            Position last = all.get(all.size() - 1);
+            Position next = places.away(lap.get(i % lap.size()), (i == 0 ? scale : noise) * places.random.nextDouble());
+            all.add(Geo.distanceMeters(last.lat(), last.lon(), next.lat(), next.lon()) > 2e7 ? last : next);
+        }
+        return all;
     }
 
     private static Position beside(Places places, List<Position> route, double meters) {
@@ -47,10 +68,10 @@ class CorridorTest {
 
     @Test
     void distancesAndPlacesAlongTheRouteAreThoseOfS2() {
-        for (int seed = 0; seed < SEEDS; seed++) {
+        for (int seed = 0; seed < SEEDS + LAPS; seed++) {
             Places places = new Places(seed);
             double scale = Math.max(0.1, places.meters());
-            List<Position> route = route(places, scale);
+            List<Position> route = seed < SEEDS ? route(places, scale) : withLaps(places, scale);
             double radius = Math.min(9e6, scale * places.random.nextDouble(2));
             Corridor corridor = Corridor.decode(ByteBuffer.wrap(new Corridor(route, radius).encoded()));
             Corridor.Gauge used = corridor.gauge();
@@ -71,9 +92,11 @@ class CorridorTest {
                             .as("seed %d", seed)
                             .isEqualTo(offset);
                     assertThat(offset.distanceMeters()).as("seed %d", seed).isCloseTo(meters, within(1e-4));
+                    // Laps may add up to millions of kilometres, and each sum is rounded.
+                    double rounding = seed < SEEDS ? 0 : 1e-13 * offset.alongMeters();
                     assertThat(walk(route, offset.alongMeters()).angle(Places.point(at)) * Geo.EARTH_RADIUS_METERS)
                             .as("seed %d", seed)
-                            .isCloseTo(meters, within(1e-4));
+                            .isCloseTo(meters, within(1e-4 + rounding));
                 }
             }
         }
@@ -94,9 +117,9 @@ class CorridorTest {
 
     @Test
     void everySpanAndBoxAroundAPositionInsideIsMet() {
-        for (int seed = 0; seed < SEEDS; seed++) {
+        for (int seed = 0; seed < SEEDS + LAPS; seed++) {
             Places places = new Places(seed);
-            List<Position> route = route(places, places.meters());
+            List<Position> route = seed < SEEDS ? route(places, places.meters()) : withLaps(places, places.meters());
             double radius = places.meters();
             Corridor corridor = new Corridor(route, radius);
             for (int i = 0; i < 5; i++) {
@@ -147,6 +170,45 @@ class CorridorTest {
                             .offsetOf(at.lat(), at.lon())
                             .alongMeters());
         }
+    }
+
+    @Test
+    void ofThousandsOfLapsTheFirstCounts() {
+        for (int seed = 0; seed < LAPS; seed++) {
+            Places places = new Places(seed);
+            List<Position> lap = route(places, 1000);
+            List<Position> laps = IntStream.range(0, 60 * lap.size() + 1000)
+                    .mapToObj(i -> lap.get(i % lap.size()))
+                    .toList();
+            Position at = beside(places, lap, 300);
+
+            assertThat(new Corridor(laps, 500).offsetOf(at.lat(), at.lon()).alongMeters())
+                    .as("seed %d", seed)
+                    .isEqualTo(new Corridor(laps.subList(0, lap.size() + 1), 500)
+                            .offsetOf(at.lat(), at.lon())
+                            .alongMeters());
+        }
+    }
+
+    /** In metres: how far apart the two ends of its passes are, and how far each vertex strays along and across. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "1000, 0, 0", "1000, 3, 3", "0, 500, 0"})
+    void aPositionBesideThousandsOfPassesIsMeasuredAgainstFewOfThem(double apart, double along, double across) {
+        Random random = new Random(1);
+        List<Position> route = IntStream.range(0, Corridor.MAX_VERTICES)
+                .mapToObj(i -> new Position(
+                        i < 5000 ? (i - 5000) * 1e-4 : across * random.nextGaussian() / DEGREE_METERS,
+                        ((i % 2 - 0.5) * apart + along * random.nextGaussian()) / DEGREE_METERS))
+                .toList();
+        Corridor.Gauge gauge = new Corridor(route, 50).gauge();
+
+        for (int i = 0; i < 100; i++) {
+            Corridor.Offset offset =
+                    gauge.offsetOf(random.nextDouble(30) / DEGREE_METERS, random.nextDouble(-30, 30) / DEGREE_METERS);
+            assertThat(offset.distanceMeters()).isLessThan(45);
+        }
+
+        assertThat(gauge.edgesMeasured() / 100).isLessThan(route.size() / 16);
     }
 
     @Test

@@ -123,7 +123,7 @@ class RankedSearchTest {
     }
 
     @Test
-    void aRouteThatPassesOnePlaceThousandsOfTimesIsLeftToPagesThatEndSoon() {
+    void aRouteThatPassesOnePlaceThousandsOfTimesIsAnsweredAtOnce() {
         Ranges ranges = new Ranges();
         for (int i = 0; i < 10_000; i++) {
             ranges.put(Item.of("l", "id" + i, 48 + i % 100 * 1e-4, 11 + Math.floor(i / 100.0) * 1e-4, 1, 0));
@@ -133,11 +133,31 @@ class RankedSearchTest {
                 .toList();
         Corridor narrow = new Corridor(toAndFro, 100);
 
-        assertThat(search(ranges, new ClippedCircle(GLOBE, narrow), "", 1000, QueryRequest.newBuilder())
+        QueryReply.Builder reply =
+                search(ranges, new ClippedCircle(GLOBE, narrow), "", 1000, QueryRequest.newBuilder());
+
+        assertThat(reply.hasGaveUpAtM()).isFalse();
+        assertThat(items(reply)).hasSize(1000);
+    }
+
+    @Test
+    void aRouteOfWhichAllEdgesAreAboutAsNearIsLeftToPagesThatEndSoon() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 10_000; i++) {
+            ranges.put(Item.of("l", "id" + i, i % 100 * 1e-9, Math.floor(i / 100.0) * 1e-9, 1, 0));
+        }
+        List<Position> ring = IntStream.range(0, Corridor.MAX_VERTICES)
+                .mapToObj(i -> 2 * Math.PI * i / Corridor.MAX_VERTICES)
+                .map(angle -> new Position(0.1 * Math.sin(angle), 0.1 * Math.cos(angle)))
+                .toList();
+        // Its rim goes through the items.
+        Corridor wide = new Corridor(ring, Geo.distanceMeters(0, 0, 0, 0.1 - 7e-8));
+
+        assertThat(search(ranges, new ClippedCircle(GLOBE, wide), "", 1000, QueryRequest.newBuilder())
                         .hasGaveUpAtM())
                 .isTrue();
         QueryReply.Builder page = QueryReply.newBuilder();
-        searcher.search(QueryRequest.getDefaultInstance(), narrow, ranges.ground(ALL), page);
+        searcher.search(QueryRequest.getDefaultInstance(), wide, ranges.ground(ALL), page);
         assertThat(items(page)).hasSizeLessThan(3 * Block.MAX_ROWS);
     }
 

@@ -17,19 +17,26 @@ import dev.meander.wire.WireBox;
 /** Between an area and the fields of a query that describe it. */
 public final class Areas {
     /** Checking and indexing a polygon costs more than most searches, and each page of an answer sends it again. */
-    private static final Cache<ByteString, Polygon> POLYGONS = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(2 << 20)
-            .<ByteString, Polygon>weigher((encoded, polygon) -> 256 + encoded.size())
-            .build();
+    private static final Cache<ByteString, Polygon> POLYGONS = cache(2 << 20);
+
+    /** Likewise, but only for large ones. This holds one of the largest, in up to 12 MB. */
+    private static final Cache<ByteString, Corridor> ROUTES = cache(640 << 10);
 
     /** A polygon of up to this size, in any form, takes a few milliseconds to build at worst. */
     public static final int SMALL_POLYGON_BYTES = 1024;
 
-    /** A route of up to this size takes under a millisecond. */
+    /** A route of up to this size takes under a millisecond, or a few if it is tangled. */
     public static final int SMALL_ROUTE_BYTES = 64 << 10;
 
     private Areas() {}
+
+    private static <T> Cache<ByteString, T> cache(int encodedBytes) {
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(encodedBytes)
+                .<ByteString, T>weigher((encoded, shape) -> 256 + encoded.size())
+                .build();
+    }
 
     public static QueryRequest.Builder write(Area area, QueryRequest.Builder request) {
         if (area instanceof Circle circle) {
@@ -70,7 +77,7 @@ public final class Areas {
         Area shape = switch (request.getShapeCase()) {
             case BOX -> new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast());
             case POLYGON -> polygon(request.getPolygon());
-            case CORRIDOR -> Corridor.decode(request.getCorridor().asReadOnlyByteBuffer());
+            case CORRIDOR -> corridor(request.getCorridor());
             case SHAPE_NOT_SET -> null;
         };
         if (shape instanceof Polygon polygon && polygon.hasLargeUncutRing() && !request.getLargeUncutRing()) {
@@ -81,6 +88,18 @@ public final class Areas {
         }
         Circle circle = new Circle(request.getLat(), request.getLon(), request.getRadiusM());
         return shape == null ? circle : new ClippedCircle(circle, shape);
+    }
+
+    private static Corridor corridor(ByteString bytes) {
+        boolean large = bytes.size() > SMALL_ROUTE_BYTES;
+        Corridor corridor = large ? ROUTES.getIfPresent(bytes) : null;
+        if (corridor == null) {
+            corridor = Corridor.decode(bytes.asReadOnlyByteBuffer());
+            if (large) {
+                ROUTES.put(UnsafeByteOperations.unsafeWrap(corridor.encoded()), corridor);
+            }
+        }
+        return corridor;
     }
 
     private static Polygon polygon(ByteString bytes) {
