@@ -70,6 +70,69 @@ class OverloadTest {
     }
 
     @Test
+    void aColdClientThatFallsBehindByOverHalfItsTimeoutFailsNoCall() {
+        AsyncClient client = forOtherThreads(options -> options);
+
+        // The thread can do 5,000 a second, but only 400 for its first nine seconds.
+        cluster.sendNanos = 5 * MS / 4;
+        cluster.loop.schedule(9 * SECOND, () -> cluster.sendNanos = MS / 10);
+        List<Ending> endings = offer(1900, 15, i -> client.search(HERE).thenRun(() -> cluster.loop.spend(cluster.sendNanos)));
+
+        assertThat(endings).anyMatch(ending -> ending.tookNanos > 5 * SECOND);
+        assertThat(endings.stream().filter(ending -> ending.error.isPresent()).count())
+                .isZero();
+    }
+
+    @Test
+    void aClientThatIsOftenHeldUpRefusesNothingFromTwoSecondsAfterAnOverload() {
+        AsyncClient client = forOtherThreads(options -> options.withMaxReads(1000));
+        IntStream.range(0, 9000).forEach(i -> client.search(HERE));
+
+        // Other threads go on calling while this one is held up.
+        List<CompletableFuture<Answer>> calls = new ArrayList<>();
+        for (int round = 0; round < 40; round++) {
+            for (int i = 0; i < 50; i++) {
+                calls.add(client.search(HERE));
+                cluster.loop.spend(MS);
+            }
+            cluster.loop.runFor(50 * MS);
+        }
+
+        assertThat(calls.get(0)).isCompletedExceptionally();
+        assertThat(calls.subList(1000, 2000)).allSatisfy(call -> assertThat(call).isCompleted());
+    }
+
+    @Test
+    void aClientThatIsHeldUpDoesNotTakeItsServersForSilent() {
+        AsyncClient client = cluster.client(options -> options.withHedging(false));
+        cluster.loop.await(client.search(HERE));
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.server(id).replyDelayNanos = 5 * MS);
+        int before = cluster.received(QUERY).size();
+
+        CompletableFuture<Answer> call = client.search(HERE);
+        cluster.loop.spend(600 * MS);
+        cluster.loop.await(call);
+
+        assertThat(cluster.received(QUERY)).hasSize(before + 1);
+    }
+
+    @Test
+    void aClientThatIsBehindReadsItsRepliesBeforeItHedges() {
+        AsyncClient client = cluster.client();
+        offer(1000, 3, i -> client.search(HERE));
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.server(id).replyDelayNanos = 5 * MS);
+        int before = cluster.received(QUERY).size();
+
+        CompletableFuture<Answer> call = client.search(HERE);
+        cluster.loop.runFor(MS);
+        cluster.loop.spend(15 * MS);
+        cluster.loop.await(call);
+        cluster.loop.runFor(10 * MS);
+
+        assertThat(cluster.received(QUERY)).hasSize(before + 1);
+    }
+
+    @Test
     void aRefusalRenewsTheMapBeforeTheRangeIsThrottled() {
         AsyncClient client = cluster.client();
         cluster.loop.await(client.search(HERE));

@@ -9,6 +9,8 @@ public final class Alarms {
     /** Moving the loop's timer by less would cost a busy loop more than the early ring does. */
     private static final long WORTH_MOVING_NANOS = 1_000_000;
 
+    private static final long BEHIND_NANOS = 2_000_000;
+
     private final Loop loop;
     private final PriorityQueue<Alarm> queue = new PriorityQueue<>();
     private long armedNanos = Long.MAX_VALUE;
@@ -58,15 +60,27 @@ public final class Alarms {
         if (atNanos < armedNanos) {
             armedNanos = atNanos;
             disarm.run();
-            disarm = loop.scheduleCancellable(Math.max(1, atNanos - loop.nanos()), () -> ring(atNanos));
+            disarm = loop.scheduleCancellable(Math.max(1, atNanos - loop.nanos()), () -> due(atNanos));
         }
     }
 
-    private void ring(long armedFor) {
+    /** A thread that is behind first reads its sockets once more. Most of these alarms wait for replies that lie there. */
+    private void due(long armedFor) {
+        long now = loop.nanos();
         if (armedFor != armedNanos) {
             return;
         }
-        long now = loop.nanos();
+        if (now - armedFor > BEHIND_NANOS) {
+            disarm = loop.scheduleCancellable(1, () -> ring(armedFor, now));
+        } else {
+            ring(armedFor, now);
+        }
+    }
+
+    private void ring(long armedFor, long now) {
+        if (armedFor != armedNanos) {
+            return;
+        }
         ringing = true;
         disarm = () -> {};
         try {

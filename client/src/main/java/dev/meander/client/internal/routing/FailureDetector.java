@@ -2,7 +2,8 @@ package dev.meander.client.internal.routing;
 
 /**
  * Judges one link to a server by its <em>silence</em>: the time for which it has owed a reply to a read or a ping, and sent not a
- * byte. The size of an answer plays no part in that. Every choice of a server, hedge and recall of a write goes by this
+ * byte. The size of an answer plays no part in that, and nor does time in which the thread paid no {@link Attention}.
+ * Every choice of a server, hedge and recall of a write goes by this
  * verdict. Times are the loop's nanoseconds.
  */
 final class FailureDetector {
@@ -20,12 +21,14 @@ final class FailureDetector {
     /** A read looks at a server once for each of its ranges, all within this time. */
     private static final long ONE_READ_NANOS = 100_000;
 
+    private final Attention attention;
     private long heardNanos = NEVER;
     /** Its last call failed in transit, and nothing has been heard since. */
     private boolean failed;
 
     private int owed;
-    private long owedSinceNanos;
+    /** By {@link #attention}. */
+    private long silentSinceNanos = NEVER;
     /** When the latest of the reads that it has answered was sent. */
     private long answeredSentNanos = NEVER;
 
@@ -36,17 +39,20 @@ final class FailureDetector {
 
     private long wantedNanos = NEVER;
 
-    FailureDetector(boolean down) {
+    FailureDetector(Attention attention, boolean down) {
+        this.attention = attention;
         failed = down;
     }
 
     void owe(long now) {
+        attention.await(now);
         if (owed++ == 0) {
-            owedSinceNanos = now;
+            silentSinceNanos = attention.at(now);
         }
     }
 
     void settle() {
+        attention.settle();
         owed--;
     }
 
@@ -60,6 +66,7 @@ final class FailureDetector {
         failed = false;
         wanted = 0;
         heardNanos = Math.max(heardNanos, atNanos);
+        silentSinceNanos = Math.max(silentSinceNanos, attention.at(atNanos));
     }
 
     void answeredRead(long sentNanos) {
@@ -76,7 +83,7 @@ final class FailureDetector {
     }
 
     long silenceNanos(long now) {
-        return owed == 0 ? 0 : now - Math.max(owedSinceNanos, heardNanos);
+        return owed == 0 ? 0 : attention.at(now) - silentSinceNanos;
     }
 
     /** Whether it has answered a read that was sent after this time. */

@@ -40,7 +40,9 @@ public final class Peer {
     /** Of the link for reads. */
     final FailureDetector detector;
     /** Of the link for writes and all else. */
-    final FailureDetector callDetector = new FailureDetector(false);
+    final FailureDetector callDetector;
+
+    private final Attention attention;
 
     Server server;
 
@@ -87,19 +89,21 @@ public final class Peer {
     private long observedNanos = NEVER;
     private int load;
 
-    Peer(Server server) {
-        this(server, null);
+    Peer(Server server, Attention attention) {
+        this(server, attention, null);
     }
 
-    private Peer(Server server, @Nullable Peer relay) {
+    private Peer(Server server, Attention attention, @Nullable Peer relay) {
+        this.attention = attention;
         this.server = server;
         this.relay = relay;
-        this.detector = new FailureDetector(relay != null);
+        this.detector = new FailureDetector(attention, relay != null);
+        this.callDetector = new FailureDetector(attention, false);
     }
 
     /** A detour is down until it has answered. */
     Peer through(Peer other) {
-        Peer detour = detours.computeIfAbsent(other, key -> new Peer(server, key));
+        Peer detour = detours.computeIfAbsent(other, key -> new Peer(server, attention, key));
         detour.server = server;
         return detour;
     }

@@ -57,6 +57,7 @@ public final class Peers {
     private boolean knowsTime;
 
     private final Loop loop;
+    private final Attention attention;
     private final Calls calls;
     /** Reads and pings have links of their own, which a server gives to its query threads. */
     private final Calls reads;
@@ -91,6 +92,7 @@ public final class Peers {
         this.backlog = backlog;
         this.map = map;
         this.loop = loop;
+        this.attention = new Attention(loop);
         this.stamps = stamps;
         this.extras = new ExtraRequests(loop);
         this.calls = calls;
@@ -417,7 +419,7 @@ public final class Peers {
         if (server.getState() == Server.State.GONE) {
             byNode.remove(server.getId());
         } else {
-            byNode.computeIfAbsent(server.getId(), id -> new Peer(server)).server = server;
+            byNode.computeIfAbsent(server.getId(), id -> new Peer(server, attention)).server = server;
         }
     }
 
