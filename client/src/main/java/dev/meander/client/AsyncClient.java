@@ -613,13 +613,17 @@ public final class AsyncClient implements AutoCloseable {
         return pages(first, (scope, pages) -> first.watches().start(scope, watch.spec, watch.cursor, pages));
     }
 
-    /** Completes once the client has a map of the whole cluster. Calls need not wait for it. */
+    /**
+     * Completes once the client has a map of the whole cluster. Calls need not wait for it. Among more than 12 servers, a {@link
+     * MeanderClient} then opens its links and has its code compiled, in the background and until its load comes.
+     */
     public CompletableFuture<Void> ready() {
         CompletableFuture<Void> future = new CompletableFuture<>();
-        loops.first()
-                .open(
-                        future::completeExceptionally,
-                        scope -> new AwaitMap(scope, () -> scope.end(() -> future.complete(null))).resume());
+        ClientLoop first = loops.first();
+        first.open(future::completeExceptionally, scope -> new AwaitMap(scope, () -> {
+                            scope.end(() -> future.complete(null));
+                            first.usage.onReady.accept(scope.cluster);
+                        }).resume());
         return future;
     }
 

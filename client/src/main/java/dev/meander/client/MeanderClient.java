@@ -3,6 +3,7 @@ package dev.meander.client;
 import dev.meander.client.internal.ClientLoop;
 import dev.meander.client.internal.ClientLoops;
 import dev.meander.client.internal.call.Usage;
+import dev.meander.client.internal.warm.WarmUp;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
 import dev.meander.protocol.ClusterMap;
@@ -44,6 +45,7 @@ public final class MeanderClient implements AutoCloseable {
 
     private MeanderClient(ClientOptions options, Security security) {
         Usage usage = new Usage();
+        usage.onReady = new WarmUp(usage, closed::get);
         async = new AsyncClient(options, new ClientLoops(options.threads(), number -> {
             AtomicReference<ClientLoop> own = new AtomicReference<>();
             NettyRuntime runtime =

@@ -1,6 +1,7 @@
 package dev.meander.client.internal.call;
 
 import dev.meander.client.ClientStage;
+import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.SharedMap;
 import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.rows.ArraySpace;
@@ -9,6 +10,7 @@ import dev.meander.protocol.StageTimes;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, its map, and its doubts. */
@@ -18,6 +20,9 @@ public final class Usage {
     public final SharedMap map = new SharedMap();
 
     public volatile @Nullable Path scratchFolder;
+
+    /** Told on the first thread whenever a caller has waited for the whole map. */
+    public volatile Consumer<Cluster> onReady = cluster -> {};
 
     public final Stamps.Shared doubts = new Stamps.Shared();
 
@@ -41,6 +46,11 @@ public final class Usage {
 
     public final AtomicInteger writes = new AtomicInteger();
     public final AtomicLong writeBytes = new AtomicLong();
+
+    /** How many calls have waited for a thread and been started, up to some bound. */
+    public long started() {
+        return waitingReads.started.get() + waitingWrites.started.get();
+    }
 
     public Usage() {
         this(Runtime.getRuntime().maxMemory());
