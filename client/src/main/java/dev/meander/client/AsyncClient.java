@@ -620,10 +620,13 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Void> ready() {
         CompletableFuture<Void> future = new CompletableFuture<>();
         ClientLoop first = loops.first();
-        first.open(future::completeExceptionally, scope -> new AwaitMap(scope, () -> {
+        first.open(
+                future::completeExceptionally,
+                scope -> new AwaitMap(scope, () -> {
                             scope.end(() -> future.complete(null));
                             first.usage.onReady.accept(scope.cluster);
-                        }).resume());
+                        })
+                        .resume());
         return future;
     }
 

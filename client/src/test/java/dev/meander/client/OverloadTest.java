@@ -76,7 +76,8 @@ class OverloadTest {
         // The thread can do 5,000 a second, but only 400 for its first nine seconds.
         cluster.sendNanos = 5 * MS / 4;
         cluster.loop.schedule(9 * SECOND, () -> cluster.sendNanos = MS / 10);
-        List<Ending> endings = offer(1900, 15, i -> client.search(HERE).thenRun(() -> cluster.loop.spend(cluster.sendNanos)));
+        List<Ending> endings =
+                offer(1900, 15, i -> client.search(HERE).thenRun(() -> cluster.loop.spend(cluster.sendNanos)));
 
         assertThat(endings).anyMatch(ending -> ending.tookNanos > 5 * SECOND);
         assertThat(endings.stream().filter(ending -> ending.error.isPresent()).count())
@@ -99,7 +100,8 @@ class OverloadTest {
         }
 
         assertThat(calls.get(0)).isCompletedExceptionally();
-        assertThat(calls.subList(1000, 2000)).allSatisfy(call -> assertThat(call).isCompleted());
+        assertThat(calls.subList(1000, 2000))
+                .allSatisfy(call -> assertThat(call).isCompleted());
     }
 
     @Test

@@ -16,8 +16,8 @@
  *
  * <p>Writes are divided by name among one in eight of the threads, which keeps each item's writes in order.
  *
- * <p>A thread finishes calls before it starts new ones. Reads that have waited 50 ms to start let newer ones pass. A
- * stream that is read at full speed gives way to other calls ten thousand times a second.
+ * <p>A thread finishes calls before it starts new ones. Reads that have waited 50 ms to start let newer ones pass, until
+ * half of their timeout is gone. A stream that is read at full speed gives way to other calls ten thousand times a second.
  *
  * <h2>Memory</h2>
  *

@@ -8,8 +8,11 @@ import dev.meander.protocol.Loop;
  * take on the most work when it has the least time. See journal/cold-clients.md.
  */
 final class Attention {
-    /** One hold-up counts for at most this long. So a server that is taken for stalled has missed many passes of the loop. */
+    /** One hold-up counts for about this long at most. So a server that is taken for stalled has missed many passes of the loop. */
     private static final long TICK_NANOS = 20_000_000;
+
+    /** Any timer is a little late. */
+    private static final long SLACK_NANOS = 1_000_000;
 
     private static final long IDLE = Long.MAX_VALUE / 2;
 
@@ -40,7 +43,7 @@ final class Attention {
     }
 
     private void tickAfter(long now) {
-        dueNanos = now + TICK_NANOS;
+        dueNanos = now + TICK_NANOS + SLACK_NANOS;
         loop.schedule(TICK_NANOS, this::tick);
     }
 

@@ -169,7 +169,10 @@ public final class MadeUpCluster {
                     reply = answer(request.getCall(), query).toMessage().toBuilder();
                     reply.getQueryReplyBuilder().setWindowMicros(query.getWindowMicros());
                     if (query.getSpansCount() > 0) {
-                        reply.getQueryReplyBuilder().setWhole(false).clearAnswered().addAllAnswered(query.getSpansList());
+                        reply.getQueryReplyBuilder()
+                                .setWhole(false)
+                                .clearAnswered()
+                                .addAllAnswered(query.getSpansList());
                     }
                     if (request.getNewLease()) {
                         reply.clearLease();
