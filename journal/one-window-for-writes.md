@@ -40,8 +40,36 @@ In the overload's first four seconds the worst p99 fell from 2.2 to 1.4 s among 
 
 ## What it costs
 
-A write has one more lookup of its range, and a small list. Neither was timed. An overload is refused about a second after its start, where it was half a second.
+A write has one more lookup of its range, and a small list. Neither was timed. Three times the capacity is refused about a second and a half after its start, where it was half a second.
 A burst that is more than its timeout's worth of work loses somewhat more writes than it must.
+
+## It refused bursts that 0.6.0 took
+
+The first rule took any line that had grown for 700 ms for an overload, and the guarantee was reworded to fit it. So we ran the same bursts and stalls on both releases, with the servers of `GoodputScenarioTest`.
+Bursts come on top of half the capacity, and stalls at 70%. Each release has its own capacity: 1,568 and 1,410 writes a second among three servers, and 2,014 and 1,813 among six. The cells have the refused writes of one seed, among three servers and then six.
+
+| | 0.6.0 | Any growth | Until the head has waited 1 s | 1.5 s | **Until it holds 2 s of work** |
+|---|---|---|---|---|---|
+| A second's work at once | 238; 92 | 133 | 174; 110 | 0; 0 | 0; 0 |
+| Two seconds' work at once | 762; 203 | 1,031 | | 760; 229 | 0; **690** |
+| Three times the capacity for 0.5 s | 36; 0 | 254 | 455; 204 | 0; 0 | 0; 0 |
+| Twice for 1 s | 0; 0 | **925** | 438; 345 | 0; 0 | 0; 0 |
+| 1.5 times for 2 s | 202 | 696 | 0; 0 | | 0; 0 |
+| 1.3 times for 3 s | 0 | **580** | 366; 0 | | 0 |
+| Three times for 1 s | 1,138; 544 | 1,646 | | 0; 0 | 960; **617** |
+| Twice for 2 s | 1,345; 88 | 2,374 | | 0; 645 | 901 |
+| One server pauses for 0.9 s | 0 | **657** | 0; 0 | | 0; 0 |
+| Write p99 of six servers at three times, from the fifth second, ms | | 1,519 | | **2,175** | 1,583 |
+
+With the first rule, nothing was refused for a pause of 2 s, of one server or of all, nor for a starved server, a slow disk or a kill of 2 s. The pause of all had cost 0.6.0 1,450 writes.
+
+**The design had assumed that a burst's line gets shorter at once.** It does in the unit test. But a real client lets a burst out through its own windows, so the line grows for as long as the client has more. So it does after a pause that is too short for
+an election, which nobody calls a failure, and which therefore excuses nothing.
+
+**The wait of the line's head is the wrong measure.** A limit that passes these bursts lets the first writes of a true overload take over 2 s. The work in the line tells the two apart far sooner: when its head has waited a second, it holds a second's work after a
+burst, and three in an overload of three times. A line that has been late for 4 s counts as before, or a slight excess would keep writes waiting for long. So does one that has refused within 4 s. That last part alone did not mend the p99, which was 2,127 ms with it.
+
+**The cost** is at an overload's start, whose worst second had a p99 of 1.66 and 2.0 s in two seeds, against 1.65 s in the first of them. After the short pause one write took 4.6 s, where 0.6.0's slowest took 2.7. That was not traced. None of this ran on real processes.
 
 ## An overloaded server took itself for a straggler
 
