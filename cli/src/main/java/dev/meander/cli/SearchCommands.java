@@ -1,5 +1,6 @@
 package dev.meander.cli;
 
+import com.google.common.base.Joiner;
 import dev.meander.client.Answer;
 import dev.meander.client.Cursor;
 import dev.meander.client.Explain;
@@ -190,6 +191,11 @@ final class SearchCommands {
                                     ? ""
                                     : ", from ranges " + how.ranges() + " on servers " + how.servers() + ", of which "
                                             + how.witnesses() + " only witnessed"));
+            if (how != null) {
+                terminal()
+                        .say("Milliseconds: "
+                                + Joiner.on(", ").withKeyValueSeparator(" ").join(Json.millisOf(how.stages())));
+            }
             if (next() != null) {
                 terminal().say("For the next page: --after " + next());
             }

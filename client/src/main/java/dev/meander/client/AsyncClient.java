@@ -48,6 +48,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.Origin;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
@@ -87,15 +88,15 @@ public final class AsyncClient implements AutoCloseable {
     private final ClientOptions options;
     private final ClientLoops loops;
     private final @Nullable RequestSource source;
-    private final String grant;
+    private final Origin origin;
 
     AsyncClient(ClientOptions options, ClientLoops loops) {
-        this(options, loops, null, "");
+        this(options, loops, null, Origin.NONE);
     }
 
-    private AsyncClient(ClientOptions options, ClientLoops loops, @Nullable RequestSource source, String grant) {
+    private AsyncClient(ClientOptions options, ClientLoops loops, @Nullable RequestSource source, Origin origin) {
         this.source = source;
-        this.grant = grant;
+        this.origin = origin;
         this.options = options;
         this.loops = loops;
     }
@@ -125,17 +126,31 @@ public final class AsyncClient implements AutoCloseable {
     public AsyncClient sharingWritesWith(List<AsyncClient> siblings) {
         List<ClientLoop> writers =
                 siblings.stream().map(each -> each.loops.first()).toList();
-        return new AsyncClient(options, new ClientLoops(loops.first(), writers), source, grant);
+        return new AsyncClient(options, new ClientLoops(loops.first(), writers), source, origin);
     }
 
     /** For a gateway: this client, with its writes and drops made for that request. One that is overtaken fails as {@code UNAVAILABLE}. */
     public AsyncClient onBehalfOf(RequestSource request) {
-        return new AsyncClient(options, loops, request, grant);
+        return new AsyncClient(options, loops, request, origin);
     }
 
     /** For a gateway: this client, with its reads counted against the share and the limits of that grant. */
     public AsyncClient forGrant(String name) {
-        return new AsyncClient(options, loops, source, name);
+        return new AsyncClient(options, loops, source, new Origin(name, origin.requestId()));
+    }
+
+    /**
+     * This client, with an id that the servers log with its slow calls and its drops. It is cheap enough to make for each call, and
+     * closing it closes this one.
+     *
+     * @throws IllegalArgumentException unless the id has 1 to 128 characters of ASCII, and no space or control character
+     */
+    public AsyncClient forRequest(String id) {
+        if (!Origin.isRequestId(id)) {
+            throw new IllegalArgumentException(
+                    "a request id has 1 to " + Origin.MAX_ID_CHARS + " visible characters of ASCII");
+        }
+        return new AsyncClient(options, loops, source, new Origin(origin.grant(), id));
     }
 
     /** How long the stages of its calls have taken, its siblings' included. The histograms go on counting. */
@@ -163,7 +178,10 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Outcome> write(Write write) {
         CompletableFuture<Outcome> future = new CompletableFuture<>();
         loops.writer(loops.writerOf(write.spec.name))
-                .submit(List.of(write.spec), new SingleWrite(future, source), future::completeExceptionally);
+                .submit(
+                        List.of(write.spec),
+                        new SingleWrite(future, source, origin.requestId()),
+                        future::completeExceptionally);
         return future;
     }
 
@@ -192,7 +210,7 @@ public final class AsyncClient implements AutoCloseable {
             return CompletableFuture.failedFuture(new MeanderException(
                     ErrorCode.TOO_LARGE, "a batch can hold at most " + options.maxWrites() + " writes"));
         }
-        return SplitBatch.submit(specs(writes), loops, source);
+        return SplitBatch.submit(specs(writes), loops, source, origin.requestId());
     }
 
     /**
@@ -756,8 +774,7 @@ public final class AsyncClient implements AutoCloseable {
                 .open(
                         latestNanos,
                         future::completeExceptionally,
-                        scope -> start.accept(
-                                scope.forGrant(grant), result -> scope.end(() -> future.complete(result))));
+                        scope -> start.accept(scope.from(origin), result -> scope.end(() -> future.complete(result))));
         return future;
     }
 
@@ -768,7 +785,7 @@ public final class AsyncClient implements AutoCloseable {
     private <T> Pages<T> pages(ClientLoop own, BiConsumer<Scope, PageQueue<T>> start) {
         PageQueue<T> pages = new PageQueue<>(own::enter);
         own.open(pages::fail, scope -> {
-            pages.fillFrom(scope.forGrant(grant));
+            pages.fillFrom(scope.from(origin));
             start.accept(scope, pages);
         });
         return pages;

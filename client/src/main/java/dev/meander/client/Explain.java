@@ -14,6 +14,7 @@ import java.util.List;
  * @param requests how many requests it sent
  * @param hedges how many of those were hedges
  * @param chases how many moving items it had to follow
+ * @param stages where its time went
  */
 public record Explain(
         List<Long> ranges,
@@ -22,7 +23,20 @@ public record Explain(
         List<Span> covering,
         int requests,
         int hedges,
-        int chases) {
+        int chases,
+        SearchStages stages) {
+    /** Without stages. Programs that were built against 0.6.0 have only this one. */
+    public Explain(
+            List<Long> ranges,
+            List<String> servers,
+            List<String> witnesses,
+            List<Span> covering,
+            int requests,
+            int hedges,
+            int chases) {
+        this(ranges, servers, witnesses, covering, requests, hedges, chases, SearchStages.NONE);
+    }
+
     /** Without witnesses. Programs that were built against 0.4.0 have only this one. */
     public Explain(List<Long> ranges, List<String> servers, List<Span> covering, int requests, int hedges, int chases) {
         this(ranges, servers, List.of(), covering, requests, hedges, chases);

@@ -45,6 +45,7 @@ final class FakeServer {
     /** What its replies say of their wait. */
     int queuedMillis;
 
+    int clusterVersion = Protocol.SERVERS.versions.newest();
     boolean frozen;
     boolean dead;
     boolean overloaded;
@@ -120,9 +121,7 @@ final class FakeServer {
         Message.Builder reply = Message.newBuilder();
         return switch (request.getBodyCase()) {
             case PING -> reply.setPing(Ping.newBuilder().setWitness(id).setToken(id));
-            case MAP ->
-                reply.setVersion(Protocol.SERVERS.versions.newest())
-                        .setMapReply(cluster.published.changesSince(request.getMap()));
+            case MAP -> reply.setVersion(clusterVersion).setMapReply(cluster.published.changesSince(request.getMap()));
             case QUERY -> query(request.getQuery());
             case LOCATE -> locate(request.getLocate());
             case SCAN -> scan(request.getScan());

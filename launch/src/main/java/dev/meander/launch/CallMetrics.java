@@ -118,13 +118,13 @@ final class CallMetrics {
             }
 
             @Override
-            public void answeredWhole(Link link, QueryRequest query, int rowBytes, long tookNanos) {
+            public void answeredWhole(Link link, QueryRequest query, String requestId, int rowBytes, long tookNanos) {
                 requireNonNull(latencies.get(Call.QUERY)).observe(tookNanos / 1e9);
                 recent.ended(tookNanos);
                 usage.record(link.principal().name(), query.getLayersList(), tookNanos);
                 slowCalls.record(Call.QUERY.label, tookNanos, line -> {
                     describe(query, line.add("outcome", "ok").add("caller", link.remoteAddress()));
-                    line.add("reply_bytes", rowBytes);
+                    line.add("reply_bytes", rowBytes).requestIds(requestId.isEmpty() ? List.of() : List.of(requestId));
                 });
             }
 
@@ -153,7 +153,7 @@ final class CallMetrics {
         slowCalls.record(call.label, nanos, line -> {
             line.add("outcome", outcome).add("caller", link.remoteAddress());
             describe(request, line);
-            line.add("reply_bytes", reply.getSerializedSize());
+            line.add("reply_bytes", reply.getSerializedSize()).requestIds(request.getRequestIdsList());
         });
     }
 

@@ -57,9 +57,10 @@ class HttpStandardsTest {
 
     @Test
     void headIsGetWithoutTheBody() throws IOException {
+        String id = "X-Request-Id: same\r\n";
         for (String path : List.of(ITEM, NEAR + "&limit=2", NEAR, NEAR + "&sort=id")) {
-            String whole = raw("GET " + path, "").replaceFirst("date: .*\r\n", "");
-            assertThat(raw("HEAD " + path, "").replaceFirst("date: .*\r\n", ""))
+            String whole = raw("GET " + path, id).replaceFirst("date: .*\r\n", "");
+            assertThat(raw("HEAD " + path, id).replaceFirst("date: .*\r\n", ""))
                     .isEqualTo(whole.substring(0, whole.indexOf("\r\n\r\n") + 4));
         }
         assertThat(raw("HEAD " + NEAR, "\r\nGET /healthz HTTP/1.1\r\nHost: localhost\r\n"))

@@ -33,12 +33,15 @@ class SlowCallsTest {
                             "PUT",
                             Http.item(LAYER, "secret"),
                             "{'lat': 1, 'lon': 2}",
+                            "X-Request-Id",
+                            "put-1",
                             "User-Agent",
                             "app/1",
                             "X-Forwarded-For",
                             "192.0.2.1"));
             assertThat(put.get("caller").asString()).matches("127\\.0\\.0\\.1:\\d+");
             assertThat(put.get("forwarded_for").asString()).isEqualTo("192.0.2.1");
+            assertThat(put.at("/request_ids/0").asString()).isEqualTo("put-1");
             assertThat(put.get("agent").asString()).isEqualTo("app/1");
             assertThat(put.at("/layers/0").asString()).isEqualTo(LAYER);
 

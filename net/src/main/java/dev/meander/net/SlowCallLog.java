@@ -2,6 +2,7 @@ package dev.meander.net;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.meander.protocol.LogText;
+import dev.meander.protocol.Origin;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -79,8 +80,16 @@ public final class SlowCallLog {
 
         /** Names the first few that differ. */
         public Line layers(Stream<String> names) {
-            List<String> some = names.distinct().limit(MAX_LAYERS).toList();
-            return field("layers", some.stream().map(LogText::quote).collect(Collectors.joining(",", "[", "]")));
+            return list("layers", names.distinct().limit(MAX_LAYERS));
+        }
+
+        /** Several calls may share a request. Leaves out a list that is empty. */
+        public Line requestIds(List<String> ids) {
+            return ids.isEmpty() ? this : list("request_ids", ids.stream().limit(Origin.MAX_IDS));
+        }
+
+        private Line list(String key, Stream<String> texts) {
+            return field(key, texts.map(LogText::quote).collect(Collectors.joining(",", "[", "]")));
         }
 
         private Line field(String key, String value) {

@@ -12,6 +12,7 @@ import dev.meander.protocol.Flat;
 import dev.meander.protocol.FlatReply;
 import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Origin;
 import dev.meander.protocol.Pong;
 import dev.meander.protocol.WholeAnswer;
 import dev.meander.wire.Failure;
@@ -38,9 +39,11 @@ class FlatFrameTest {
             .setCluster(-8)
             .setTimeoutMs(900)
             .setGrant("partner")
+            .addRequestIds("r".repeat(Origin.MAX_ID_CHARS))
             .setQuery(QUERY)
             .build();
-    private static final FlatReply.Header HEADER = new FlatReply.Header(7, -8, 5, Warmth.WARMING, 70_000, 11, 12);
+    private static final FlatReply.Header HEADER =
+            new FlatReply.Header(7, -8, 5, Warmth.WARMING, 70_000, 11, 12, 13, 14);
 
     private final Probe server = new Probe(Security.none());
     private final Probe client = new Probe(Security.none());
@@ -65,6 +68,10 @@ class FlatFrameTest {
     void aRequestWithAFieldThatTheFrameLacksStaysAMessage() {
         assertThat(FlatRequest.of(SEARCH.toBuilder().setNewLease(true).build())).isNull();
         assertThat(FlatRequest.of(SEARCH.toBuilder().setRelayTo(3).build())).isNull();
+        assertThat(FlatRequest.of(SEARCH.toBuilder().addRequestIds("second").build()))
+                .isNull();
+        assertThat(FlatRequest.of(SEARCH.toBuilder().setRequestIds(0, "é").build()))
+                .isNull();
         assertThat(FlatRequest.of(SEARCH.toBuilder().setLatestClock(3).build())).isNull();
     }
 
@@ -113,7 +120,12 @@ class FlatFrameTest {
                 .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
                 .build();
         client.run(() -> new FlatRequest(
-                        7, 8, 0, "", QUERY.toBuilder().setUnknownFields(later).build(), true)
+                        7,
+                        8,
+                        0,
+                        Origin.NONE,
+                        QUERY.toBuilder().setUnknownFields(later).build(),
+                        true)
                 .sendOn(link));
 
         Message reply = next(client.received);

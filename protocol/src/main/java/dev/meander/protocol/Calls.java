@@ -235,19 +235,19 @@ public final class Calls {
             String address,
             @Nullable QueryRequest query,
             int timeoutMs,
-            String grant,
+            Origin origin,
             long deadlineNanos,
             FlatReplies onReply) {
         Connection connection = connection(address);
         if (!connection.open || !connection.link.writable() || !connection.link.carriesFlatFrames()) {
             Message.Builder request =
-                    new FlatRequest(0, cluster, timeoutMs, grant, query, true).toMessage().toBuilder();
+                    new FlatRequest(0, cluster, timeoutMs, origin, query, true).toMessage().toBuilder();
             call(address, request, deadlineNanos - loop.nanos(), onReply);
             return request.getCall();
         }
         long id = begin(connection, deadlineNanos, onReply);
         connection.used = true;
-        new FlatRequest(id, cluster, timeoutMs, grant, query, true).sendOn(connection.link);
+        new FlatRequest(id, cluster, timeoutMs, origin, query, true).sendOn(connection.link);
         return id;
     }
 

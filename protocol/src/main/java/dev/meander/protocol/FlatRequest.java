@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A ping, or a <em>plain search</em>: the first request of a search, which its client expects one server to answer whole. The frame is
- * the kind (1 byte), the timeout (4), the call (8), the cluster (8), the grant's length (1), the grant, and any query.
+ * the kind (1 byte), the timeout (4), the call (8), the cluster (8), the grant and the request id, each after its length (1), and any query.
  *
- * @param grant as in a message: empty, or up to 64 characters of ASCII
  * @param query null for a ping
  * @param understood false if the query has fields of a later release
  */
@@ -24,13 +23,13 @@ public record FlatRequest(
         long call,
         long cluster,
         int timeoutMs,
-        String grant,
+        Origin origin,
         @Nullable QueryRequest query,
         boolean understood) implements Flat {
     /** The window of notes that a client asks for when it expects no other reply. */
     public static final long SOLE_WINDOW = 1;
 
-    private static final int HEADER_BYTES = 22;
+    private static final int HEADER_BYTES = 23;
 
     /** So that it needs no account of its memory, and its polygon is quick to build. */
     private static final int MAX_QUERY_BYTES = Areas.SMALL_POLYGON_BYTES;
@@ -43,6 +42,7 @@ public record FlatRequest(
         if (!search && !(message.hasPing() && message.getPing().getSerializedSize() == 0)) {
             return null;
         }
+        String requestId = message.getRequestIdsCount() == 0 ? "" : message.getRequestIds(0);
         int carried = CodedOutputStream.computeUInt64Size(Message.CALL_FIELD_NUMBER, message.getCall())
                 + CodedOutputStream.computeFixed64Size(Message.CLUSTER_FIELD_NUMBER, message.getCluster())
                 + (message.getTimeoutMs() == 0
@@ -51,6 +51,9 @@ public record FlatRequest(
                 + (message.getGrant().isEmpty()
                         ? 0
                         : CodedOutputStream.computeStringSize(Message.GRANT_FIELD_NUMBER, message.getGrant()))
+                + (Origin.isRequestId(requestId)
+                        ? CodedOutputStream.computeStringSize(Message.REQUEST_IDS_FIELD_NUMBER, requestId)
+                        : 0)
                 + CodedOutputStream.computeMessageSize(
                         message.getBodyCase().getNumber(), search ? message.getQuery() : message.getPing());
         return message.getCall() != 0 && message.getCluster() != 0 && carried == message.getSerializedSize()
@@ -58,7 +61,7 @@ public record FlatRequest(
                         message.getCall(),
                         message.getCluster(),
                         message.getTimeoutMs(),
-                        message.getGrant(),
+                        new Origin(message.getGrant(), requestId),
                         search ? message.getQuery() : null,
                         true)
                 : null;
@@ -77,14 +80,12 @@ public record FlatRequest(
         int timeoutMs = in.getInt();
         long call = in.getLong();
         long cluster = in.getLong();
-        byte[] name = new byte[Byte.toUnsignedInt(in.get())];
-        in.get(name);
-        String grant = name.length == 0 ? "" : new String(name, US_ASCII);
+        Origin origin = new Origin(readText(in), readText(in));
         if (in.remaining() > (search ? MAX_QUERY_BYTES : 0)) {
             throw new IllegalArgumentException("a flat request is too long");
         }
         if (!search) {
-            return new FlatRequest(call, cluster, timeoutMs, grant, null, true);
+            return new FlatRequest(call, cluster, timeoutMs, origin, null, true);
         }
         try {
             ByteString bytes =
@@ -92,23 +93,41 @@ public record FlatRequest(
             QueryRequest query = QUERIES.parseWithout(bytes);
             boolean understood = QUERIES.dropped(query, bytes) == null;
             return new FlatRequest(
-                    call, cluster, timeoutMs, grant, understood ? query : QueryRequest.parseFrom(bytes), understood);
+                    call, cluster, timeoutMs, origin, understood ? query : QueryRequest.parseFrom(bytes), understood);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("a flat frame holds no valid query: " + e.getMessage());
         }
     }
 
+    private static String readText(ByteBuffer in) {
+        int length = Byte.toUnsignedInt(in.get());
+        if (length == 0) {
+            return "";
+        }
+        byte[] text = new byte[length];
+        in.get(text);
+        return new String(text, US_ASCII);
+    }
+
+    private static void writeText(String text, ByteBuffer out) {
+        out.put((byte) text.length());
+        if (!text.isEmpty()) {
+            out.put(text.getBytes(US_ASCII));
+        }
+    }
+
     public int bytes() {
-        return HEADER_BYTES + grant.length() + (query == null ? 0 : query.getSerializedSize());
+        return HEADER_BYTES
+                + origin.grant().length()
+                + origin.requestId().length()
+                + (query == null ? 0 : query.getSerializedSize());
     }
 
     public void sendOn(Link link) {
         ByteBuffer out = link.beginFlat(bytes());
         out.put(query == null ? PING : SEARCH).putInt(timeoutMs).putLong(call).putLong(cluster);
-        out.put((byte) grant.length());
-        if (!grant.isEmpty()) {
-            out.put(grant.getBytes(US_ASCII));
-        }
+        writeText(origin.grant(), out);
+        writeText(origin.requestId(), out);
         if (query != null) {
             out.put(query.toByteArray());
         }
@@ -117,11 +136,10 @@ public record FlatRequest(
 
     @Override
     public Message toMessage() {
-        Message.Builder message = Message.newBuilder()
+        Message.Builder message = origin.addTo(Message.newBuilder())
                 .setCall(call)
                 .setCluster(cluster)
-                .setTimeoutMs(timeoutMs)
-                .setGrant(grant);
+                .setTimeoutMs(timeoutMs);
         return (query == null ? message.setPing(Ping.getDefaultInstance()) : message.setQuery(query)).build();
     }
 }

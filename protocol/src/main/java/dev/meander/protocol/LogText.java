@@ -14,6 +14,11 @@ public final class LogText {
 
     private LogText() {}
 
+    /** The end of a line about a call, which is empty if that has no id. */
+    public static String ofRequest(String id) {
+        return id.isEmpty() ? "" : ", request " + quote(id);
+    }
+
     /** A JSON string, of the start of a long text. */
     public static String quote(String text) {
         return '"'

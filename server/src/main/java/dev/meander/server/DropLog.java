@@ -5,6 +5,7 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.LogText;
 import dev.meander.wire.Drop;
 import dev.meander.wire.IndexRequest;
+import dev.meander.wire.Message;
 import dev.meander.wire.PolicyRequest;
 import java.util.Queue;
 import org.slf4j.Logger;
@@ -19,30 +20,35 @@ final class DropLog {
     /** A caller repeats its request until the drop is done. */
     private final Queue<Asked> recent = EvictingQueue.create(64);
 
-    synchronized void admitted(Drop drop, String caller, Link link) {
+    /** Its sender's address, and any id. */
+    static String from(Link link, Message request) {
+        return link.remoteAddress() + LogText.ofRequest(request.getRequestIdsCount() == 0 ? "" : request.getRequestIds(0));
+    }
+
+    synchronized void admitted(Drop drop, String caller, String from) {
         Asked asked = new Asked(LogText.quote(drop.getLayer()), drop.getId(), caller);
         if (drop.getStamp() != 0 && !recent.contains(asked)) {
             recent.add(asked);
-            LOG.info("Drop of the layer {} asked for by {} at {}", asked.layer, caller, link.remoteAddress());
+            LOG.info("Drop of the layer {} asked for by {} at {}", asked.layer, caller, from);
         }
     }
 
-    void admitted(IndexRequest index, String caller, Link link) {
+    void admitted(IndexRequest index, String caller, String from) {
         LOG.info(
                 "Index of the layer {} by {} {} by {} at {}",
                 LogText.quote(index.getLayer()),
                 LogText.quote(index.getChange().getField()),
                 index.getChange().getRemoves() ? "removed" : "asked for",
                 caller,
-                link.remoteAddress());
+                from);
     }
 
-    void admitted(PolicyRequest policy, String caller, Link link) {
+    void admitted(PolicyRequest policy, String caller, String from) {
         LOG.info(
                 "Protection of the layer {} {} by {} at {}",
                 LogText.quote(policy.getLayer()),
                 policy.getChange().getProtects() ? "asked for" : "lifted",
                 caller,
-                link.remoteAddress());
+                from);
     }
 }

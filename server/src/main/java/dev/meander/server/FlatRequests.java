@@ -89,7 +89,7 @@ final class FlatRequests implements Entrance.Service {
         }
         long endNanos = services.loop().nanos();
         if (bytes >= 0) {
-            monitor.answeredWhole(link, query, bytes, endNanos - arrivedNanos);
+            monitor.answeredWhole(link, query, request.origin().requestId(), bytes, endNanos - arrivedNanos);
         }
         return endNanos;
     }

@@ -80,6 +80,7 @@ final class Relay {
         }
         if (services.version().current() >= Protocol.SINCE_0_7) {
             body.setTimeoutMs(reply.ticket().millisLeft(services.loop().nanos()));
+            body.addAllRequestIds(request.getRequestIdsList());
             body.setGrant(
                     body.hasQuery() || body.hasFetch() || body.hasLocate()
                             ? reply.ticket().grant()

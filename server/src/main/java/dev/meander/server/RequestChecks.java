@@ -65,11 +65,11 @@ final class RequestChecks {
         if (refusal != null) {
             caller.accept(refusal);
         } else if (request.hasDrop()) {
-            drops.admitted(request.getDrop(), principal.name(), link);
+            drops.admitted(request.getDrop(), principal.name(), DropLog.from(link, request));
         } else if (request.getPolicy().hasChange()) {
-            drops.admitted(request.getPolicy(), principal.name(), link);
+            drops.admitted(request.getPolicy(), principal.name(), DropLog.from(link, request));
         } else if (request.getIndex().hasChange()) {
-            drops.admitted(request.getIndex(), principal.name(), link);
+            drops.admitted(request.getIndex(), principal.name(), DropLog.from(link, request));
         }
         return refusal == null ? caller : null;
     }

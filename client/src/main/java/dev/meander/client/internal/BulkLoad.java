@@ -137,7 +137,7 @@ public final class BulkLoad {
         if (rest.length == 0) {
             return CompletableFuture.completedFuture(List.of(outcomes));
         }
-        return SplitBatch.submit(Arrays.stream(rest).mapToObj(writes::get).toList(), loops, null, deadlineNanos)
+        return SplitBatch.submit(Arrays.stream(rest).mapToObj(writes::get).toList(), loops, null, "", deadlineNanos)
                 .handle((written, failure) -> {
                     for (int i = 0; i < rest.length; i++) {
                         outcomes[rest[i]] =

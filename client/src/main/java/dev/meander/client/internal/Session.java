@@ -55,6 +55,11 @@ final class Session {
         public @Nullable RequestSource source() {
             return caller.source();
         }
+
+        @Override
+        public String requestId() {
+            return caller.requestId();
+        }
     }
 
     final Fuse fuse;

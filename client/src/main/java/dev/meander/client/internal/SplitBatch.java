@@ -18,6 +18,7 @@ public final class SplitBatch {
     private final CompletableFuture<List<Outcome>> future = new CompletableFuture<>();
     private final Outcome[] outcomes;
     private final @Nullable RequestSource source;
+    private final String requestId;
     private int partsLeft;
     private boolean anySent;
 
@@ -73,27 +74,37 @@ public final class SplitBatch {
         public @Nullable RequestSource source() {
             return source;
         }
+
+        @Override
+        public String requestId() {
+            return requestId;
+        }
     }
 
-    private SplitBatch(int size, @Nullable RequestSource source) {
+    private SplitBatch(int size, @Nullable RequestSource source, String requestId) {
         this.source = source;
+        this.requestId = requestId;
         outcomes = new Outcome[size];
     }
 
     /** The future fails only if every thread refused its part. */
     public static CompletableFuture<List<Outcome>> submit(List<WriteSpec> writes, ClientLoops loops) {
-        return submit(writes, loops, null);
+        return submit(writes, loops, null, "");
     }
 
     public static CompletableFuture<List<Outcome>> submit(
-            List<WriteSpec> writes, ClientLoops loops, @Nullable RequestSource source) {
-        return submit(writes, loops, source, Long.MAX_VALUE);
+            List<WriteSpec> writes, ClientLoops loops, @Nullable RequestSource source, String requestId) {
+        return submit(writes, loops, source, requestId, Long.MAX_VALUE);
     }
 
     /** It ends by {@code latestNanos}, if that is before its timeout. */
     static CompletableFuture<List<Outcome>> submit(
-            List<WriteSpec> writes, ClientLoops loops, @Nullable RequestSource source, long latestNanos) {
-        SplitBatch batch = new SplitBatch(writes.size(), source);
+            List<WriteSpec> writes,
+            ClientLoops loops,
+            @Nullable RequestSource source,
+            String requestId,
+            long latestNanos) {
+        SplitBatch batch = new SplitBatch(writes.size(), source, requestId);
         Part[] parts = new Part[loops.writers()];
         int position = 0;
         for (WriteSpec write : writes) {

@@ -40,7 +40,7 @@ public final class Backend {
     }
 
     /** Null for a token that is wrong, or missing where one is required. Throws if that cannot be told yet. */
-    public @Nullable GuardedClient logIn(@Nullable String token, Channel channel) {
+    public @Nullable GuardedClient logIn(@Nullable String token, Channel channel, String requestId) {
         if (token != null && requiresToken() && grants.cannotJudge(token)) {
             throw new MeanderException(ErrorCode.UNAVAILABLE, AccessGrants.NOT_LOADED);
         }
@@ -50,7 +50,13 @@ public final class Backend {
         }
         Principal caller = bearer.get();
         AsyncClient own = caller.access() == Link.Access.GRANT ? client.forGrant(caller.name()) : client;
-        return new GuardedClient(own, watcher, bearer, count -> admitWrites(caller.name(), count), channel);
+        return new GuardedClient(
+                own.forRequest(requestId),
+                watcher,
+                bearer,
+                count -> admitWrites(caller.name(), count),
+                channel,
+                requestId);
     }
 
     /** A request to a server has the writes of many callers, so they are counted here. The servers count reads. */

@@ -63,13 +63,16 @@ public final class GuardedClient {
     private final IntFunction<@Nullable MeanderException> writeLimit;
 
     private final Channel channel;
+    private final String requestId;
 
     GuardedClient(
             AsyncClient client,
             AsyncClient watcher,
             Supplier<Principal> bearer,
             IntFunction<@Nullable MeanderException> writeLimit,
-            Channel channel) {
+            Channel channel,
+            String requestId) {
+        this.requestId = requestId;
         this.writeLimit = writeLimit;
         this.client = client;
         this.watcher = watcher;
@@ -79,7 +82,7 @@ public final class GuardedClient {
 
     /** For every call that changes items. */
     public GuardedClient onBehalfOf(RequestSource request) {
-        return new GuardedClient(client.onBehalfOf(request), watcher, bearer, writeLimit, channel);
+        return new GuardedClient(client.onBehalfOf(request), watcher, bearer, writeLimit, channel, requestId);
     }
 
     public Principal caller() {
@@ -114,11 +117,7 @@ public final class GuardedClient {
     public CompletableFuture<Long> dropLayer(String layer) {
         Principal caller = caller();
         return unless(caller.whyNot(Right.DROP, List.of(layer)), () -> {
-            LOG.info(
-                    "Drop of the layer {} asked for by {} at {}",
-                    LogText.quote(layer),
-                    caller.name(),
-                    RemoteAddress.of(channel));
+            LOG.info("Drop of the layer {} asked for by {} at {}", LogText.quote(layer), caller.name(), from());
             return client.dropLayer(layer);
         });
     }
@@ -135,7 +134,7 @@ public final class GuardedClient {
                     LogText.quote(layer),
                     protects ? "asked for" : "lifted",
                     caller.name(),
-                    RemoteAddress.of(channel));
+                    from());
             return client.setProtected(layer, protects);
         });
     }
@@ -162,9 +161,14 @@ public final class GuardedClient {
                     LogText.quote(field),
                     how,
                     caller.name(),
-                    RemoteAddress.of(channel));
+                    from());
             return change.get();
         });
+    }
+
+    /** For a log. */
+    private String from() {
+        return RemoteAddress.of(channel) + LogText.ofRequest(requestId);
     }
 
     /** For a command of several calls, so that it is not refused halfway. */

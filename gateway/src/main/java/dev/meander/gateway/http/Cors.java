@@ -2,6 +2,7 @@ package dev.meander.gateway.http;
 
 import com.google.common.base.Ascii;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.RequestIds;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -38,7 +39,8 @@ public record Cors(List<String> origins) {
     /** Lets such a page read the response. No response may be cached, so none needs a {@code Vary}. */
     void share(HttpHeaders request, HttpHeaders response) {
         if (allows(request)) {
-            response.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, request.get(HttpHeaderNames.ORIGIN));
+            response.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, request.get(HttpHeaderNames.ORIGIN))
+                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, RequestIds.HEADER);
         }
     }
 
@@ -49,7 +51,7 @@ public record Cors(List<String> origins) {
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, PATCH, DELETE")
                 .set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "authorization, content-type, content-encoding, idempotency-key, last-event-id")
+                        "authorization, content-type, content-encoding, idempotency-key, last-event-id, x-request-id")
                 .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_SECONDS);
         exchange.send(response, null);
     }

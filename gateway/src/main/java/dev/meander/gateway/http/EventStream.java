@@ -146,7 +146,7 @@ final class EventStream {
             exchange.breakOff();
             return;
         }
-        MeanderException error = Refusal.of(thrown).error;
+        MeanderException error = Refusal.of(thrown, exchange.id).error;
         if (begun || isToBeRetriedByBrowser(error.code())) {
             Bytes text = exchange.worker()
                     .scratch()

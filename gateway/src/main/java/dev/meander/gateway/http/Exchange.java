@@ -9,6 +9,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.RequestSource;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.GuardedClient;
+import dev.meander.gateway.common.RequestIds;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.Json;
 import dev.meander.net.RemoteAddress;
@@ -57,6 +58,7 @@ final class Exchange {
     private static final int TARGET_GROWTH = 32;
 
     final HttpConnection connection;
+    final String id;
 
     private final HttpRequest request;
     private long startNanos = System.nanoTime();
@@ -79,6 +81,7 @@ final class Exchange {
     Exchange(HttpConnection connection, HttpRequest request) {
         this.connection = connection;
         this.request = request;
+        this.id = RequestIds.orNew(request.headers().get(RequestIds.HEADER));
         this.keepAlive = HttpUtil.isKeepAlive(request);
     }
 
@@ -315,7 +318,7 @@ final class Exchange {
     }
 
     void fail(Throwable thrown) {
-        Refusal refusal = Refusal.of(thrown);
+        Refusal refusal = Refusal.of(thrown, id);
         MeanderException error = refusal.error;
         if (error.code() == ErrorCode.UNAUTHORIZED
                 && client != null
@@ -361,7 +364,7 @@ final class Exchange {
                 ? Route.PREFLIGHT
                 : Route.find(request.method(), target.segments());
         Access needed = route.access();
-        client = needed == null ? null : Guard.admit(request.headers(), host, needed, connection);
+        client = needed == null ? null : Guard.admit(request.headers(), host, needed, connection, id);
         packedBody = route.takesBody() && Gzip.isUsed(request.headers());
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
@@ -403,6 +406,7 @@ final class Exchange {
                 .set(HttpHeaderNames.DATE, HttpDate.now())
                 .set(HttpHeaderNames.CONTENT_TYPE, type)
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(RequestIds.HEADER, id)
                 .set("x-content-type-options", "nosniff");
     }
 
@@ -435,7 +439,8 @@ final class Exchange {
         line.add("caller", RemoteAddress.of(connection.channel))
                 .add("forwarded_for", headers().get("x-forwarded-for"))
                 .add("agent", headers().get(HttpHeaderNames.USER_AGENT))
-                .layers(layers.stream());
+                .layers(layers.stream())
+                .requestIds(List.of(id));
     }
 
     private void closeIfDue() {

@@ -44,26 +44,27 @@ final class Guard {
     }
 
     /** The way to the cluster for a request that is not public. Throws if its caller is not let in. */
-    static GuardedClient admit(HttpHeaders headers, String host, Access needed, HttpConnection connection) {
+    static GuardedClient admit(
+            HttpHeaders headers, String host, Access needed, HttpConnection connection, String requestId) {
         Backend backend = connection.worker.backend();
         if (backend.requiresToken()) {
             // A browser never attaches a bearer token by itself, so the token is defence enough.
-            return logIn(headers.get(HttpHeaderNames.AUTHORIZATION, ""), needed, connection);
+            return logIn(headers.get(HttpHeaderNames.AUTHORIZATION, ""), needed, connection, requestId);
         }
         boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
                 && local.getAddress().isLoopbackAddress();
         checkSite(headers, host, needed, connection.cors, overLoopback);
-        return requireNonNull(backend.logIn(null, connection.channel));
+        return requireNonNull(backend.logIn(null, connection.channel, requestId));
     }
 
-    private static GuardedClient logIn(String header, Access needed, HttpConnection connection) {
+    private static GuardedClient logIn(String header, Access needed, HttpConnection connection, String requestId) {
         if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw refusal("this gateway needs a token: send the header 'Authorization: Bearer TOKEN'");
         }
         GuardedClient client = connection
                 .worker
                 .backend()
-                .logIn(header.substring(BEARER.length()).strip(), connection.channel);
+                .logIn(header.substring(BEARER.length()).strip(), connection.channel, requestId);
         if (client == null) {
             throw refusal("the token is not one of this cluster's");
         }

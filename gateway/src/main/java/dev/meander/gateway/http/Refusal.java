@@ -26,11 +26,11 @@ final class Refusal extends RuntimeException {
     }
 
     /** With the usual status of the failure's code. */
-    static Refusal of(Throwable thrown) {
+    static Refusal of(Throwable thrown, String requestId) {
         if (thrown instanceof Refusal exact) {
             return exact;
         }
-        MeanderException error = Errors.of(thrown);
+        MeanderException error = Errors.of(thrown, requestId);
         Map<String, String> fields = switch (error.code()) {
             case UNAUTHORIZED -> Map.of("www-authenticate", "Bearer");
             case OVERLOADED, UNAVAILABLE ->

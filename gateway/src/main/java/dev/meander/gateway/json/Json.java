@@ -3,11 +3,14 @@ package dev.meander.gateway.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.meander.client.Explain;
 import dev.meander.client.FieldIndex;
 import dev.meander.client.GridCell;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.client.SearchStages;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.geo.Cells;
 import dev.meander.geo.Position;
@@ -173,6 +176,20 @@ public final class Json {
         });
     }
 
+    /** By their names in a reply, in order. */
+    public static Map<String, Double> millisOf(SearchStages stages) {
+        return Maps.transformValues(
+                ImmutableMap.of(
+                        "total", stages.total(),
+                        "client_queue", stages.clientQueue(),
+                        "server_queue", stages.serverQueue(),
+                        "search", stages.search(),
+                        "network", stages.network(),
+                        "witness", stages.witness(),
+                        "other_requests", stages.otherRequests()),
+                time -> Math.round(time.toNanos() / 1e3) / 1e3);
+    }
+
     static byte[] explain(Explain explain) {
         return object(json -> {
             json.writeArrayPropertyStart("ranges");
@@ -184,6 +201,10 @@ public final class Json {
             json.writeNumberProperty("requests", explain.requests())
                     .writeNumberProperty("hedges", explain.hedges())
                     .writeNumberProperty("chases", explain.chases());
+            SearchStages stages = explain.stages();
+            json.writeStringProperty("slowest_server", stages.server()).writeObjectPropertyStart("stages_ms");
+            millisOf(stages).forEach((stage, millis) -> json.writeNumberProperty(stage, millis.doubleValue()));
+            json.writeEndObject();
         });
     }
 

@@ -11,6 +11,7 @@ import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.common.GuardedClient;
+import dev.meander.gateway.common.RequestIds;
 import dev.meander.gateway.common.Worker;
 import dev.meander.net.RemoteAddress;
 import dev.meander.net.SlowCallLog;
@@ -43,6 +44,9 @@ public final class RespConnection extends Connection {
     @Nullable
     GuardedClient loggedIn;
 
+    /** Redis has no place for an id of each command, so all of a connection share one. */
+    final String requestId = RequestIds.make();
+
     boolean resp3;
     String name = "";
 
@@ -62,7 +66,7 @@ public final class RespConnection extends Connection {
     private RespConnection(Worker worker, Channel channel, DropsInDoubt drops) {
         super(worker, channel);
         this.drops = drops.new OfConnection();
-        loggedIn = worker.backend().logIn(null, channel);
+        loggedIn = worker.backend().logIn(null, channel, requestId);
     }
 
     public static void serve(Worker worker, Channel channel, DropsInDoubt drops) {
@@ -190,7 +194,7 @@ public final class RespConnection extends Connection {
         // Read after the handler, since HELLO replies in the version that it chose.
         boolean version3 = resp3;
         result.handle((reply, thrown) -> {
-                    MeanderException error = thrown == null ? null : Errors.of(thrown);
+                    MeanderException error = thrown == null ? null : Errors.of(thrown, requestId);
                     runningKeys.ended(command.kind(), key);
                     runningWeight -= weight;
                     worker.commandWeight().addAndGet(-weight);
@@ -222,7 +226,8 @@ public final class RespConnection extends Connection {
     private void describe(Arguments arguments, SlowCallLog.Line line) {
         line.add("caller", RemoteAddress.of(channel))
                 .add("agent", name)
-                .layers(Stream.ofNullable(arguments.firstKey()));
+                .layers(Stream.ofNullable(arguments.firstKey()))
+                .requestIds(List.of(requestId));
     }
 
     private Slot newSlot() {

@@ -112,7 +112,8 @@ final class SessionCommands {
         if (withUser) {
             arguments.bytes();
         }
-        GuardedClient client = connection.worker.backend().logIn(arguments.text(), connection.channel);
+        GuardedClient client =
+                connection.worker.backend().logIn(arguments.text(), connection.channel, connection.requestId);
         if (client != null) {
             connection.loggedIn = client;
         }

@@ -61,6 +61,7 @@ export function enableSearch(map) {
     // A grant is not told.
     if (explain) $('asked').replaceChildren(`${plural(explain.ranges.length, 'range')}, ${plural(explain.servers.length, 'server')} asked`,
       ...explain.servers.map(serverLabel));
+    $('asked').title = Object.entries(explain?.stages_ms ?? {}).map(([stage, ms]) => `${stage}: ${ms} ms`).join('\n');
     $('results').replaceChildren(...items.map((item, at) => {
       const value = element('span', 'value dim');
       const name = Object.assign(element('button', 'name', `${item.layer}/${item.id}`), {type: 'button', onclick: () => inspect(map, item)});

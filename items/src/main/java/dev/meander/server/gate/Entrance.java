@@ -96,7 +96,7 @@ public final class Entrance implements Link.Handler {
     @Override
     public void receivedFlat(Link link, Flat frame) {
         FlatRequest request = (FlatRequest) frame;
-        service.handleFlat(link, request, ticket(link, request.grant(), loop.nanos(), request.timeoutMs()));
+        service.handleFlat(link, request, ticket(link, request.origin().grant(), loop.nanos(), request.timeoutMs()));
     }
 
     @Override

@@ -104,7 +104,11 @@ public final class PlainSearches {
                 return -1;
             }
             rowBytes = found.mostBytes();
-            frame = describe(header.withCausalNanos(clock.mostAt(searchedNanos)), ranges, found.mayRepeat())
+            frame = describe(
+                            header.afterSearch(
+                                    clock.mostAt(searchedNanos), nowNanos - arrivedNanos, searchedNanos - nowNanos),
+                            ranges,
+                            found.mayRepeat())
                     .beginOn(link, rowBytes);
             found.copyTo(frame);
             copiedNanos = services.loop().nanos();
@@ -144,7 +148,11 @@ public final class PlainSearches {
                 return -1;
             }
             long searchedNanos = services.loop().nanos();
-            frame = describe(header.withCausalNanos(clock.mostAt(searchedNanos)), ranges, false)
+            frame = describe(
+                            header.afterSearch(
+                                    clock.mostAt(searchedNanos), nowNanos - arrivedNanos, searchedNanos - nowNanos),
+                            ranges,
+                            false)
                     .beginOn(link, rows.size());
             log.add(ranges.held(), point, searchedNanos - nowNanos, rows.size(), false);
         }

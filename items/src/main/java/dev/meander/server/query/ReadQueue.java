@@ -272,6 +272,7 @@ public final class ReadQueue {
                 }
             } else {
                 long searched = loop.nanos();
+                reply.setWaitedMicros((int) (waitedNanos / 1000)).setSearchMicros((int) ((searched - nowNanos) / 1000));
                 // Pages give way to small reads by design, so their wait says nothing of the server.
                 caller.accept(reply.setQueuedMs(kind == Kind.PAGE ? 0 : (int) ((nowNanos - queuedNanos) / 1_000_000)));
                 counters.stages.record(ServerStage.READ_QUEUE, waitedNanos);

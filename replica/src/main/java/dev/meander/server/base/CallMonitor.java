@@ -14,7 +14,7 @@ public interface CallMonitor {
     void answered(Link link, Message request, Message reply, long arrivedNanos);
 
     /** In place of that, for a plain search that has had its flat reply, so long after it was read. */
-    default void answeredWhole(Link link, QueryRequest query, int rowBytes, long nanos) {}
+    default void answeredWhole(Link link, QueryRequest query, String requestId, int rowBytes, long nanos) {}
 
     /** In place of that, for a request that has not been parsed. */
     default void refused(Link link, Ticket ticket, Message.BodyCase request, Failure why) {}

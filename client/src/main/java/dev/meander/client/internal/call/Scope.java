@@ -8,9 +8,9 @@ import dev.meander.client.RequestSource;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Origin;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.StageTimes;
-import dev.meander.wire.Message;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,10 +66,14 @@ public final class Scope {
 
     public final Cluster cluster;
     public final ClientOptions options;
+
+    /** When the call was made, unless it was given less time than the timeout. */
+    public final long beganNanos;
+
     private final Group group;
     private final Consumer<MeanderException> onFailure;
     private @Nullable RequestSource source;
-    private String grant = "";
+    private Origin origin = Origin.NONE;
     private long heldBytes;
     private long nameBytes;
     private long deadlineNanos;
@@ -91,13 +95,14 @@ public final class Scope {
         this.options = options;
         this.group = group;
         this.deadlineNanos = deadlineNanos;
+        this.beganNanos = deadlineNanos - options.timeout().toNanos();
         this.onFailure = onFailure;
         group.active.add(this);
     }
 
     /** For a part of this call that may fail by itself. It has the time that this has left, and its maker must end it. */
     public Scope part(Consumer<MeanderException> onPartFailure) {
-        return new Scope(cluster, options, group, deadlineNanos, onPartFailure).forGrant(grant);
+        return new Scope(cluster, options, group, deadlineNanos, onPartFailure).from(origin);
     }
 
     /** Takes one of the client's places for reads, or fails the call. */
@@ -145,20 +150,14 @@ public final class Scope {
         return this;
     }
 
-    /** A gateway's caller's, or empty. */
-    public Scope forGrant(String name) {
-        grant = name;
+    public Scope from(Origin whose) {
+        origin = whose;
         return this;
     }
 
-    /** Tells the server whose read it is. */
-    public void nameGrant(Message.Builder read) {
-        read.setGrant(grantToName());
-    }
-
-    /** Empty if there is none, or if the servers may not know the field. */
-    public String grantToName() {
-        return !grant.isEmpty() && cluster.feed.clusterVersion() >= Protocol.SINCE_0_7 ? grant : "";
+    /** What to tell the servers: nothing if they may not know the fields. */
+    public Origin originToName() {
+        return cluster.feed.clusterVersion() >= Protocol.SINCE_0_7 ? origin : Origin.NONE;
     }
 
     public StageTimes<ClientStage> stages() {

@@ -130,7 +130,7 @@ public final class Locate extends WaitingOperation {
                 trace.asked(peer, false);
             }
             Message.Builder message = request.toBuilder();
-            scope.nameGrant(message);
+            scope.originToName().addTo(message);
             if (source != null && peer.clusterVersion >= Protocol.SINCE_0_7) {
                 Drop.Builder drop =
                         message.getDropBuilder().setFence(cluster.peers.pastClock.at(source.fenceNanos(), peer));

@@ -144,7 +144,7 @@ final class PlainSearch implements Calls.FlatReplies {
         }
         trace.asked(peer, false);
         trace.visited(route);
-        call = cluster.peers.search(peer, request, scope.grantToName(), sentNanos, scope.options.timeout(), this);
+        call = cluster.peers.search(peer, request, scope.originToName(), sentNanos, scope.options.timeout(), this);
         Peer warming = cluster.replicas.mirror(route, peer);
         if (warming != null) {
             cluster.peers.sendCopy(warming, Message.newBuilder().setQuery(request));
@@ -201,6 +201,10 @@ final class PlainSearch implements Calls.FlatReplies {
         int bytes = whole.rowGroups().size();
         scope.stages().record(ClientStage.READ_REPLY, cameNanos - sentNanos);
         scope.stages().record(ClientStage.READ_WITNESS, confirmedNanos - cameNanos);
+        FlatReply.Header told = whole.header();
+        trace.timed(
+                scope,
+                new Trace.Trip(peer, sentNanos, told.waitedMicros(), told.searchMicros(), cameNanos, confirmedNanos));
         if (Peers.isSmallAnswer(bytes)) {
             cluster.hedgeDelay.observe(cameNanos - sentNanos > cluster.hedgeDelay.nanos());
         }

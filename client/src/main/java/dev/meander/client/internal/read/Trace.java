@@ -1,9 +1,12 @@
 package dev.meander.client.internal.read;
 
 import dev.meander.client.Explain;
+import dev.meander.client.SearchStages;
+import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.geo.Area;
 import dev.meander.protocol.ClusterMap.Route;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,9 +18,48 @@ import org.jspecify.annotations.Nullable;
 final class Trace {
     public record Visit(Route route, @Nullable Visit earlier) {}
 
+    /** One request and its reply. The two lengths are as the server has told them. */
+    record Trip(Peer peer, long sentNanos, int waitedMicros, int searchMicros, long cameNanos, long confirmedNanos) {
+        long nanos() {
+            return confirmedNanos - sentNanos;
+        }
+    }
+
+    /** Of the call, its first request and its last reply. */
+    public record Times(long beganNanos, long sentNanos, long endNanos, Trip slowest) {
+        Times with(Trip trip) {
+            return new Times(
+                    beganNanos,
+                    Math.min(sentNanos, trip.sentNanos),
+                    trip.confirmedNanos,
+                    trip.nanos() > slowest.nanos() ? trip : slowest);
+        }
+
+        /** The server's clock is not this one, so its times are cut to fit the round trip. */
+        SearchStages stages() {
+            long round = slowest.cameNanos - slowest.sentNanos;
+            long search = Math.min(round, 1000 * Integer.toUnsignedLong(slowest.searchMicros));
+            long waited = Math.min(round - search, 1000 * Integer.toUnsignedLong(slowest.waitedMicros));
+            return new SearchStages(
+                    slowest.peer.name(),
+                    Duration.ofNanos(sentNanos - beganNanos),
+                    Duration.ofNanos(waited),
+                    Duration.ofNanos(search),
+                    Duration.ofNanos(round - search - waited),
+                    Duration.ofNanos(slowest.confirmedNanos - slowest.cameNanos),
+                    Duration.ofNanos(endNanos - sentNanos - slowest.nanos()));
+        }
+    }
+
     /** The first {@code searching} of the servers were asked for rows, or passed such a request on. */
     public record Snapshot(
-            List<Peer> servers, int searching, @Nullable Visit last, int requests, int hedges, int chases) {
+            List<Peer> servers,
+            int searching,
+            @Nullable Visit last,
+            int requests,
+            int hedges,
+            int chases,
+            @Nullable Times times) {
         public Explain explain(Area area) {
             List<Long> ranges = routesFrom(last)
                     .distinct()
@@ -28,7 +70,14 @@ final class Trace {
                     .toList();
             List<String> names = servers.stream().map(Peer::name).toList();
             return new Explain(
-                    ranges, names, names.subList(searching, names.size()), area.covering(), requests, hedges, chases);
+                    ranges,
+                    names,
+                    names.subList(searching, names.size()),
+                    area.covering(),
+                    requests,
+                    hedges,
+                    chases,
+                    times == null ? SearchStages.NONE : times.stages());
         }
     }
 
@@ -38,6 +87,7 @@ final class Trace {
     private List<Peer> servers = List.of();
     private List<Peer> warming = List.of();
     private @Nullable Visit last;
+    private @Nullable Times times;
     private int requests;
     private int hedges;
     private int chases;
@@ -76,6 +126,12 @@ final class Trace {
         return Stream.iterate(last, Objects::nonNull, Visit::earlier).map(Visit::route);
     }
 
+    void timed(Scope scope, Trip trip) {
+        times = times == null
+                ? new Times(scope.beganNanos, trip.sentNanos, trip.confirmedNanos, trip)
+                : times.with(trip);
+    }
+
     void chased() {
         chases++;
     }
@@ -86,7 +142,7 @@ final class Trace {
         warming.forEach(peer -> addOnce(peer, contacted));
         int searching = contacted.size();
         witnesses.forEach(peer -> addOnce(peer, contacted));
-        return new Snapshot(contacted, searching, last, requests, hedges, chases);
+        return new Snapshot(contacted, searching, last, requests, hedges, chases, times);
     }
 
     /** A detour is a peer of its own, which stands for two servers. */

@@ -6,6 +6,7 @@ import dev.meander.protocol.FlatReply;
 import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Origin;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.WholeAnswer;
@@ -121,21 +122,21 @@ public final class Peers {
 
     /** As {@link #read}, for a {@link FlatRequest#isPlain plain} search that goes straight to its server. Returns the call's number. */
     public long search(
-            Peer peer, QueryRequest query, String grant, long now, Duration timeout, Calls.FlatReplies onReply) {
-        return readFlat(peer, query, grant, now, timeout.toNanos(), onReply);
+            Peer peer, QueryRequest query, Origin origin, long now, Duration timeout, Calls.FlatReplies onReply) {
+        return readFlat(peer, query, origin, now, timeout.toNanos(), onReply);
     }
 
     private long readFlat(
             Peer peer,
             @Nullable QueryRequest query,
-            String grant,
+            Origin origin,
             long sent,
             long timeoutNanos,
             Calls.FlatReplies onReply) {
         sentRead(peer, true, query == null, sent);
         int timeoutMs = query == null ? 0 : timeoutMs(peer, timeoutNanos);
         return reads.call(
-                peer.server.getAddress(), query, timeoutMs, grant, sent + timeoutNanos, new Calls.FlatReplies() {
+                peer.server.getAddress(), query, timeoutMs, origin, sent + timeoutNanos, new Calls.FlatReplies() {
                     @Override
                     public void accept(Message reply) {
                         endedRead(peer, sent, true, query == null, reply);
@@ -327,7 +328,7 @@ public final class Peers {
 
     /** Of a server that is called directly. */
     void pingWitness(Peer peer, Calls.FlatReplies onReply) {
-        readFlat(peer, null, "", loop.nanos(), PING_TIMEOUT_NANOS, onReply);
+        readFlat(peer, null, Origin.NONE, loop.nanos(), PING_TIMEOUT_NANOS, onReply);
     }
 
     private void ping(Peer peer, Consumer<Message> onReply) {

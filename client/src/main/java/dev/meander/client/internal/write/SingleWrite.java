@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The caller of one write, whose future fails unless the write is saved. */
 public record SingleWrite(
-        CompletableFuture<Outcome> future, @Nullable RequestSource source) implements PendingWrite.Caller {
+        CompletableFuture<Outcome> future, @Nullable RequestSource source, String requestId)
+        implements PendingWrite.Caller {
     @Override
     public void done(int index, Outcome outcome) {
         MeanderException error = outcome.error();
