@@ -7,6 +7,7 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.json.Json;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Footprint;
 import dev.meander.wire.Slowness;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,6 +18,9 @@ import picocli.CommandLine.Option;
 final class StatusCommand extends ClientCommand {
     @Option(names = "--ranges", description = "List every range too.")
     private boolean ranges;
+
+    @Option(names = "--space", description = "Show memory and disk in full, by server and by layer.")
+    private boolean space;
 
     @Option(
             names = "--wait",
@@ -74,11 +78,15 @@ final class StatusCommand extends ClientCommand {
 
     private void print(ClusterStatus status) {
         Terminal out = terminal();
-        out.print(verdict(status) + ": " + (status.getCurrent() ? number(items(status)) + " items in " : "")
+        out.print(verdict(status) + (status.getPartial() ? ": at least " : ": ") + (status.getCurrent() ? number(items(status)) + " items in " : "")
                 + number(status.getRangeCount()) + " ranges, after " + number(status.getSplits()) + " splits, "
                 + number(status.getMerges()) + " merges and " + number(status.getMoves()) + " moves. Cluster version "
                 + status.getClusterVersion() + ", id " + Long.toHexString(status.getCluster()) + ".");
         print(servers(status).lines());
+        if (space) {
+            print(SpaceTables.servers(status).lines());
+            print(SpaceTables.layers(status).lines());
+        }
         if (ranges) {
             print(ranges(status).lines());
         }
@@ -143,7 +151,7 @@ final class StatusCommand extends ClientCommand {
 
     private static Table servers(ClusterStatus status) {
         Table table = new Table(
-                5, "SERVER", "ZONE", "ADDRESS", "STATE", "VERSION", "ITEMS", "MB", "REPLICAS", "LEADS", "LOAD");
+                5, "SERVER", "ZONE", "ADDRESS", "STATE", "VERSION", "ITEMS", "MEMORY MB", "DISK MB", "REPLICAS", "LEADS", "LOAD");
         for (ClusterStatus.Node node : status.getNodesList()) {
             table.add(
                     node.getName(),
@@ -152,7 +160,8 @@ final class StatusCommand extends ClientCommand {
                     node.getState(),
                     node.getVersion().isEmpty() ? "?" : node.getVersion(),
                     ifKnown(status, number(node.getItems())),
-                    ifKnown(status, number(node.getBytes() / 1_000_000)),
+                    SpaceTables.megabytes(node, Footprint::getMemory),
+SpaceTables.megabytes(node, Footprint::getDisk),
                     number(node.getReplicas()),
                     ifKnown(status, number(node.getLeaders())),
                     ifKnown(status, Math.round(node.getWork() / 1e4) + "%"));

@@ -416,12 +416,12 @@ class GrantsTest {
         }
         assertThat(http("mopeds", "GET /v1/status"))
                 .contains("\"n0\"")
-                .doesNotContainPattern("\"(items|bytes)\":[1-9]|calls_per_s");
+                .doesNotContainPattern("\"(items|bytes)\":[1-9]|calls_per_s|memory_bytes");
         assertThat(http("read", "GET /v1/status")).contains("calls_per_s");
     }
 
     @Test
-    void whoIsRefusedIsShownOnlyToThoseWhoMayReadAllLayers() throws Exception {
+    void refusalsLayersAndBusyPlacesAreShownOnlyToThoseWhoMayReadAllLayers() throws Exception {
         grant("barges", "read");
         Thread.sleep(4 * AccessGrants.GATEWAY_RENEWAL.toMillis());
         assertThat(http("barges", "GET /v1/near?layer=other&" + CIRCLE)).startsWith("403");
@@ -432,10 +432,11 @@ class GrantsTest {
                 MeanderClient granted = connect("barges");
                 MeanderClient writer = connect("write")) {
             List<Write> writes = Collections.nCopies(100, Write.put("hidden", "busy", 3, 4, new byte[0]));
-            while (operator.status().getRangesList().stream().noneMatch(ClusterStatus.Range::hasFocus)) {
+            while (operator.status().getRangesList().stream().noneMatch(ClusterStatus.Range::hasFocus) || operator.status().getLayersCount() == 0) {
                 writer.batch(writes);
             }
             assertThat(granted.status().getRangesList()).isNotEmpty().noneMatch(ClusterStatus.Range::hasFocus);
+            assertThat(granted.status().getLayersList()).isEmpty();
             assertThat(granted.status().hasActivity()).isFalse();
             assertThat(operator.status().hasActivity()).isTrue();
             writer.delete("hidden", "busy");

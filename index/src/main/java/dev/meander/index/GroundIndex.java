@@ -183,6 +183,11 @@ public final class GroundIndex extends LayerTable {
         return memoryBytes;
     }
 
+    /** Gives each layer's name and its part of {@link #memoryBytes}. */
+    public void forEachLayerMemory(ObjLongConsumer<String> action) {
+        allLayers().forEach(layer -> action.accept(layer.name, layer.memoryBytes()));
+    }
+
     /** Says that one name may be here in two cells, so that replies ask the client to look for repeats. */
     public void setMayRepeat(boolean mayRepeat) {
         this.mayRepeat = mayRepeat;

@@ -15,6 +15,7 @@ import dev.meander.server.config.NodeConfig;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.storage.DamagedDiskException;
 import dev.meander.storage.FileDisk;
+import dev.meander.wire.Footprint;
 import dev.meander.wire.Message;
 import dev.meander.wire.Server;
 import java.io.IOException;
@@ -59,6 +60,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     private @Nullable FileDisk disk;
     private @Nullable String damage;
     private @Nullable StallWatch watch;
+    private volatile @Nullable FootprintWatch footprint;
     private SetAside setAside = SetAside.NONE;
     private volatile String name = "";
     private volatile @Nullable Node node;
@@ -83,6 +85,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
             FileDisk opened = openDisk(dir);
             disk = opened;
             metrics.disk.watch(opened);
+            footprint = new FootprintWatch(dir);
             setAside = new SetAsideFolders(dir, runtime);
             CompletableFuture<Void> started = CompletableFuture.runAsync(
                     () -> {
@@ -239,6 +242,11 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     }
 
     @Override
+    public Optional<Footprint> footprint() {
+        return Optional.ofNullable(footprint).flatMap(FootprintWatch::latest);
+    }
+
+    @Override
     public StageTimes<ServerStage> stageTimes() {
         return metrics.stages;
     }
@@ -255,6 +263,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
         if (watch != null) {
             watch.close();
         }
+        Optional.ofNullable(footprint).ifPresent(FootprintWatch::close);
         runtime.close();
         if (disk != null) {
             disk.close();

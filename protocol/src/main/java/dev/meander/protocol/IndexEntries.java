@@ -62,6 +62,11 @@ public final class IndexEntries {
                 + LETTERS.encode(Hashing.sha256().hashString(itemLayer, UTF_8).asBytes(), 0, DIGEST_BYTES);
     }
 
+    /** The same, from a layer of entries. */
+    public static String prefixOfEntries(String entryLayer) {
+        return entryLayer.substring(0, LAYER_BYTES - NUMBER_BYTES * 4 / 3);
+    }
+
     public static boolean isEntryLayer(String layer) {
         return layer.length() == LAYER_BYTES && layer.startsWith(MARK);
     }

@@ -50,13 +50,16 @@ import dev.meander.server.recovery.RecoveryService;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.server.restore.RestoreService;
 import dev.meander.storage.Disk;
+import dev.meander.wire.Footprint;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Report;
 import dev.meander.wire.Warmth;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** One server: its parts, their tick, and which part takes which message. Made and used on its loop, but for searches, which may have threads of their own. */
@@ -78,6 +81,11 @@ public final class Node {
 
         default CallMonitor callMonitor() {
             return CallMonitor.NONE;
+        }
+
+        /** What only the system knows: the size of the process, that of the folder, and the free room. It must not block. */
+        default Optional<Footprint> footprint() {
+            return Optional.empty();
         }
 
         default StageTimes<ServerStage> stageTimes() {
@@ -166,8 +174,9 @@ public final class Node {
         this.drops = new DropService(shared, replicas, writes::logDone, writes::hasOvertakenChange, writes::advance);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network, () -> gate.isShedding(loop.nanos()));
+        Consumer<Report.Builder> footprint = new FootprintMeter(shared, replicas, disk, owner::footprint)::addIfDue;
         this.host =
-                new NodeHost(config, shared, replicas, writes, relay, stopping, callMonitor, recovered.lostWrites());
+                new NodeHost(config, shared, replicas, writes, relay, stopping, footprint.andThen(callMonitor::addTally), recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host, network.grants(), this::describeHistory);
         this.feeds = new HistoryService(shared, replicas, cluster::call);

@@ -6,7 +6,6 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
 import dev.meander.raft.Raft;
-import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
@@ -50,7 +49,7 @@ final class NodeHost implements Host {
     private final Relay relay;
     private final Node.Owner owner;
     private final CatchUp catchUp;
-    private final CallMonitor monitor;
+    private final Consumer<Report.Builder> figures;
     private final boolean lostWrites;
     private long savedCluster;
 
@@ -61,7 +60,7 @@ final class NodeHost implements Host {
             WriteService writes,
             Relay relay,
             Node.Owner owner,
-            CallMonitor monitor,
+            Consumer<Report.Builder> figures,
             boolean lostWrites) {
         this.config = config;
         this.services = services;
@@ -69,7 +68,7 @@ final class NodeHost implements Host {
         this.writes = writes;
         this.relay = relay;
         this.owner = owner;
-        this.monitor = monitor;
+        this.figures = figures;
         this.lostWrites = lostWrites;
         this.catchUp = new CatchUp(services, replicas);
         this.savedCluster = replicas.persistence().cluster();
@@ -244,7 +243,7 @@ final class NodeHost implements Host {
     @Override
     public void addFigures(Report.Builder report) {
         if (services.version().current() >= Protocol.SINCE_0_7) {
-            monitor.addTally(report);
+            figures.accept(report);
         }
     }
 

@@ -116,13 +116,13 @@ public final class ClusterService {
         }
     }
 
-    /** A status names other callers, and a focus is where an item of any layer is. */
+    /** A status names other callers and layers, and a focus is where an item of any layer is. */
     private static Message.Builder forGrant(Message answer) {
         Message.Builder shown = answer.toBuilder();
         if (answer.getControlReply().hasStatus()) {
             shown.getControlReplyBuilder()
                     .getStatusBuilder()
-                    .clearActivity()
+                    .clearActivity().clearLayers()
                     .getRangesBuilderList()
                     .forEach(ClusterStatus.Range.Builder::clearFocus);
         }

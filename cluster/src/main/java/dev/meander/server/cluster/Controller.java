@@ -49,7 +49,6 @@ final class Controller {
     private final RangeTracker rangeTracker;
     private final Planning planning;
     private final Statuses statuses;
-    private final ActivitySurvey activity;
     private final ClockSurvey clocks;
     private final WritableSurvey writable;
     private final Upgrade upgrade;
@@ -72,8 +71,7 @@ final class Controller {
         readers = new NamedReaders(host);
         rangeTracker = new RangeTracker(host, policy);
         planning = new Planning(host, policy, roster, rangeTracker, executeHere);
-        activity = new ActivitySurvey(host.loop().nanos());
-        statuses = new Statuses(host, roster, rangeTracker, activity, planning::settled);
+        statuses = new Statuses(host, roster, rangeTracker, planning::settled);
     }
 
     void tick() {
@@ -146,7 +144,7 @@ final class Controller {
         }
         roster.heard(report);
         writable.heard(report);
-        activity.heard(report, host.loop().nanos());
+        statuses.heard(report);
         access.heard(report);
         report.getLagsList().forEach(host.clusterTime().lags::add);
         boolean timed = report.hasTime() && report.getTimeEpoch() == epoch;

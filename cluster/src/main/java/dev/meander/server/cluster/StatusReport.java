@@ -92,6 +92,7 @@ final class StatusReport {
         }
         boolean serving = view.accounted() && problems.allServe(view.splitOff());
         return finish().setCurrent(true)
+                .setPartial(!view.accounted())
                 .setServing(serving)
                 .setSettled(view.tiled() && problems.allServe(Set.of()) && planned)
                 .addAllProblems(problems.list(status.getNodesList(), view.tiled()))

@@ -11,6 +11,7 @@ import dev.meander.wire.ControlReply;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.Report;
 import dev.meander.wire.StatusRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ final class Statuses {
     private final Roster roster;
     private final RangeTracker rangeTracker;
     private final ActivitySurvey activity;
+    private final Footprints footprints = new Footprints();
     private final BooleanSupplier settled;
     private final List<Runnable> waiting = new ArrayList<>();
     private ClusterStatus status = ClusterStatus.getDefaultInstance();
@@ -36,12 +38,17 @@ final class Statuses {
     /** When the oldest of the reports came by which {@link #status} shows servers as up. */
     private long heardNanos;
 
-    Statuses(Host host, Roster roster, RangeTracker rangeTracker, ActivitySurvey activity, BooleanSupplier settled) {
-        this.activity = activity;
+    Statuses(Host host, Roster roster, RangeTracker rangeTracker, BooleanSupplier settled) {
+        this.activity = new ActivitySurvey(host.loop().nanos());
         this.host = host;
         this.roster = roster;
         this.rangeTracker = rangeTracker;
         this.settled = settled;
+    }
+
+    void heard(Report report) {
+        activity.heard(report, host.loop().nanos());
+        footprints.heard(report);
     }
 
     void answer(StatusRequest request, Consumer<Message> reply) {
@@ -98,6 +105,7 @@ final class Statuses {
     private void publish(ClusterStatus fresh) {
         ClusterStatus.Builder whole = fresh.toBuilder().addAllNotices(AccessKeeper.notices(host));
         activity.describe(whole, host.loop().nanos(), Timing.report(host.map()));
+        footprints.describe(whole);
         status = NamedReaders.describe(host, whole).build();
         expiresNanos = host.loop().nanos() + fresh.getRangeCount() * REUSE_NANOS_PER_RANGE;
         List<Runnable> answers = List.copyOf(waiting);

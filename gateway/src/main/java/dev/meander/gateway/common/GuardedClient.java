@@ -280,9 +280,9 @@ public final class GuardedClient {
 
     /** Which server's count rises with a write would show a bound too. */
     private static ClusterStatus withoutLoads(ClusterStatus status) {
-        ClusterStatus.Builder bare = status.toBuilder().clearRanges().clearActivity();
+        ClusterStatus.Builder bare = status.toBuilder().clearRanges().clearActivity().clearLayers();
         bare.getNodesBuilderList()
-                .forEach(node -> node.clearItems().clearBytes().clearWork().clearCalls());
+                .forEach(node -> node.clearItems().clearBytes().clearWork().clearCalls().clearFootprint());
         return bare.build();
     }
 

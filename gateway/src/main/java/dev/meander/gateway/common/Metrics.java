@@ -114,13 +114,16 @@ public final class Metrics {
     }
 
     private static void addTotals(List<MetricSnapshot> all, ClusterStatus status) {
+        all.add(single("version", "The cluster version in use", status.getClusterVersion()));
+        all.add(single("notices", "Notices that status lists, such as settings that differ", status.getNoticesCount()));
+        if (status.getPartial()) {
+            return;
+        }
         all.add(single("ranges", "Ranges of all kinds", status.getRangeCount()));
         all.add(single("items", "Items stored", (double) status.getRangesList().stream()
                 .filter(range -> range.getKind().equals("ground"))
                 .mapToLong(ClusterStatus.Range::getItems)
                 .sum()));
-        all.add(single("version", "The cluster version in use", status.getClusterVersion()));
-        all.add(single("notices", "Notices that status lists, such as settings that differ", status.getNoticesCount()));
         all.add(total("splits", status.getSplits()));
         all.add(total("merges", status.getMerges()));
         all.add(total("moves", status.getMoves()));

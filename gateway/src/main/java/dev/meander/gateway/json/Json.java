@@ -17,6 +17,7 @@ import dev.meander.geo.Position;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Footprint;
 import dev.meander.wire.Slowness;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
@@ -144,9 +145,13 @@ public final class Json {
                     .writeBooleanProperty("serving", status.getServing())
                     .writeBooleanProperty("settled", status.getSettled())
                     .writeBooleanProperty("current", status.getCurrent())
+                    .writeBooleanProperty("partial", status.getPartial())
                     .writeStringProperty("cluster_id", Long.toHexString(status.getCluster()))
                     .writeNumberProperty("cluster_version", status.getClusterVersion());
             objects(json, "readers", status.getReadersList(), reader -> reader(json, reader));
+            objects(json, "layers", status.getLayersList(), layer -> json.writeStringProperty("layer", layer.getLayer())
+                    .writeNumberProperty("memory_bytes", layer.getMemory())
+                    .writeNumberProperty("disk_bytes", layer.getDisk()));
             if (status.hasMirror()) {
                 lag(json.writeObjectPropertyStart("mirror"), status.getMirror());
                 json.writeEndObject();
@@ -246,6 +251,16 @@ public final class Json {
         }
         if (node.hasCalls()) {
             ActivityJson.rates(json, node.getCalls());
+        }
+        if (node.hasFootprint()) {
+            Footprint taken = node.getFootprint();
+            json.writeNumberProperty("memory_bytes", taken.getMemory())
+                    .writeNumberProperty("memory_needed_bytes", taken.getMemoryNeeded())
+                    .writeNumberProperty("memory_limit_bytes", taken.getMemoryLimit())
+                    .writeNumberProperty("process_bytes", taken.getProcess())
+                    .writeNumberProperty("disk_bytes", taken.getDisk())
+                    .writeNumberProperty("history_bytes", taken.getDiskHistory())
+                    .writeNumberProperty("disk_free_bytes", taken.getDiskFree());
         }
     }
 
