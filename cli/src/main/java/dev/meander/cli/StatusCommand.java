@@ -78,7 +78,8 @@ final class StatusCommand extends ClientCommand {
 
     private void print(ClusterStatus status) {
         Terminal out = terminal();
-        out.print(verdict(status) + (status.getPartial() ? ": at least " : ": ") + (status.getCurrent() ? number(items(status)) + " items in " : "")
+        out.print(verdict(status) + (status.getPartial() ? ": at least " : ": ")
+                + (status.getCurrent() ? number(items(status)) + " items in " : "")
                 + number(status.getRangeCount()) + " ranges, after " + number(status.getSplits()) + " splits, "
                 + number(status.getMerges()) + " merges and " + number(status.getMoves()) + " moves. Cluster version "
                 + status.getClusterVersion() + ", id " + Long.toHexString(status.getCluster()) + ".");
@@ -151,7 +152,18 @@ final class StatusCommand extends ClientCommand {
 
     private static Table servers(ClusterStatus status) {
         Table table = new Table(
-                5, "SERVER", "ZONE", "ADDRESS", "STATE", "VERSION", "ITEMS", "MEMORY MB", "DISK MB", "REPLICAS", "LEADS", "LOAD");
+                5,
+                "SERVER",
+                "ZONE",
+                "ADDRESS",
+                "STATE",
+                "VERSION",
+                "ITEMS",
+                "MEMORY MB",
+                "DISK MB",
+                "REPLICAS",
+                "LEADS",
+                "LOAD");
         for (ClusterStatus.Node node : status.getNodesList()) {
             table.add(
                     node.getName(),
@@ -161,7 +173,7 @@ final class StatusCommand extends ClientCommand {
                     node.getVersion().isEmpty() ? "?" : node.getVersion(),
                     ifKnown(status, number(node.getItems())),
                     SpaceTables.megabytes(node, Footprint::getMemory),
-SpaceTables.megabytes(node, Footprint::getDisk),
+                    SpaceTables.megabytes(node, Footprint::getDisk),
                     number(node.getReplicas()),
                     ifKnown(status, number(node.getLeaders())),
                     ifKnown(status, Math.round(node.getWork() / 1e4) + "%"));

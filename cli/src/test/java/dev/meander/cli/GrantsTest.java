@@ -432,7 +432,8 @@ class GrantsTest {
                 MeanderClient granted = connect("barges");
                 MeanderClient writer = connect("write")) {
             List<Write> writes = Collections.nCopies(100, Write.put("hidden", "busy", 3, 4, new byte[0]));
-            while (operator.status().getRangesList().stream().noneMatch(ClusterStatus.Range::hasFocus) || operator.status().getLayersCount() == 0) {
+            while (operator.status().getRangesList().stream().noneMatch(ClusterStatus.Range::hasFocus)
+                    || operator.status().getLayersCount() == 0) {
                 writer.batch(writes);
             }
             assertThat(granted.status().getRangesList()).isNotEmpty().noneMatch(ClusterStatus.Range::hasFocus);

@@ -22,7 +22,8 @@ final class DropLog {
 
     /** Its sender's address, and any id. */
     static String from(Link link, Message request) {
-        return link.remoteAddress() + LogText.ofRequest(request.getRequestIdsCount() == 0 ? "" : request.getRequestIds(0));
+        return link.remoteAddress()
+                + LogText.ofRequest(request.getRequestIdsCount() == 0 ? "" : request.getRequestIds(0));
     }
 
     synchronized void admitted(Drop drop, String caller, String from) {

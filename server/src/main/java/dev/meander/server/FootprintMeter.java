@@ -78,8 +78,8 @@ final class FootprintMeter {
                 visits += index.layerCount();
                 double diskRatio = (double) disk.bytesIn(replica.span()) / Math.max(1, index.memoryBytes());
                 index.forEachLayerMemory((layer, bytes) -> {
-                    LayerUse.Builder use =
-                            layers.computeIfAbsent(layer, _ -> LayerUse.newBuilder().setLayer(layer));
+                    LayerUse.Builder use = layers.computeIfAbsent(
+                            layer, _ -> LayerUse.newBuilder().setLayer(layer));
                     use.setCopies(use.getCopies() + index.count(layer))
                             .setMemory(use.getMemory() + bytes)
                             .setDisk(use.getDisk() + Math.round(diskRatio * bytes));

@@ -175,8 +175,15 @@ public final class Node {
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network, () -> gate.isShedding(loop.nanos()));
         Consumer<Report.Builder> footprint = new FootprintMeter(shared, replicas, disk, owner::footprint)::addIfDue;
-        this.host =
-                new NodeHost(config, shared, replicas, writes, relay, stopping, footprint.andThen(callMonitor::addTally), recovered.lostWrites());
+        this.host = new NodeHost(
+                config,
+                shared,
+                replicas,
+                writes,
+                relay,
+                stopping,
+                footprint.andThen(callMonitor::addTally),
+                recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host, network.grants(), this::describeHistory);
         this.feeds = new HistoryService(shared, replicas, cluster::call);

@@ -122,7 +122,8 @@ public final class ClusterService {
         if (answer.getControlReply().hasStatus()) {
             shown.getControlReplyBuilder()
                     .getStatusBuilder()
-                    .clearActivity().clearLayers()
+                    .clearActivity()
+                    .clearLayers()
                     .getRangesBuilderList()
                     .forEach(ClusterStatus.Range.Builder::clearFocus);
         }

@@ -34,7 +34,11 @@ final class Footprints {
                 add(homes, footprint.getHomes());
                 for (LayerUse use : footprint.getLayersList()) {
                     String name = use.getLayer();
-                    add(IndexEntries.isEntryLayer(name) ? sumOf(indexes, IndexEntries.prefixOfEntries(name)) : sumOf(layers, name), use);
+                    add(
+                            IndexEntries.isEntryLayer(name)
+                                    ? sumOf(indexes, IndexEntries.prefixOfEntries(name))
+                                    : sumOf(layers, name),
+                            use);
                 }
             }
         }

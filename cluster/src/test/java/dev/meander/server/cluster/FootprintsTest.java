@@ -16,9 +16,13 @@ class FootprintsTest {
     @Test
     void aLayerHasItsGroundItsIndexesAndItsShareOfTheHomesOfTheServersThatAreListed() {
         report(1, Footprint.newBuilder().addLayers(use("a", 10, 1000, 2000)).addLayers(use("b", 20, 500, 600)));
-        report(2, Footprint.newBuilder().setHomes(use("", 40, 400, 800)).addLayers(use("b", 10, 100, 100))
-                .addLayers(use(IndexEntries.layerOf("b", 7), 30, 5000, 6000))
-                .addLayers(use(IndexEntries.layerOf("unlisted", 8), 1, 1, 1)));
+        report(
+                2,
+                Footprint.newBuilder()
+                        .setHomes(use("", 40, 400, 800))
+                        .addLayers(use("b", 10, 100, 100))
+                        .addLayers(use(IndexEntries.layerOf("b", 7), 30, 5000, 6000))
+                        .addLayers(use(IndexEntries.layerOf("unlisted", 8), 1, 1, 1)));
         report(3, Footprint.newBuilder().addLayers(use("gone", 1, 1, 1)));
         ClusterStatus.Builder status = ClusterStatus.newBuilder();
         status.addNodesBuilder().setId(1);
@@ -38,6 +42,11 @@ class FootprintsTest {
     }
 
     private static LayerUse use(String layer, long copies, long memory, long disk) {
-        return LayerUse.newBuilder().setLayer(layer).setCopies(copies).setMemory(memory).setDisk(disk).build();
+        return LayerUse.newBuilder()
+                .setLayer(layer)
+                .setCopies(copies)
+                .setMemory(memory)
+                .setDisk(disk)
+                .build();
     }
 }

@@ -280,9 +280,11 @@ public final class GuardedClient {
 
     /** Which server's count rises with a write would show a bound too. */
     private static ClusterStatus withoutLoads(ClusterStatus status) {
-        ClusterStatus.Builder bare = status.toBuilder().clearRanges().clearActivity().clearLayers();
+        ClusterStatus.Builder bare =
+                status.toBuilder().clearRanges().clearActivity().clearLayers();
         bare.getNodesBuilderList()
-                .forEach(node -> node.clearItems().clearBytes().clearWork().clearCalls().clearFootprint());
+                .forEach(node ->
+                        node.clearItems().clearBytes().clearWork().clearCalls().clearFootprint());
         return bare.build();
     }
 

@@ -149,9 +149,13 @@ public final class Json {
                     .writeStringProperty("cluster_id", Long.toHexString(status.getCluster()))
                     .writeNumberProperty("cluster_version", status.getClusterVersion());
             objects(json, "readers", status.getReadersList(), reader -> reader(json, reader));
-            objects(json, "layers", status.getLayersList(), layer -> json.writeStringProperty("layer", layer.getLayer())
-                    .writeNumberProperty("memory_bytes", layer.getMemory())
-                    .writeNumberProperty("disk_bytes", layer.getDisk()));
+            objects(
+                    json,
+                    "layers",
+                    status.getLayersList(),
+                    layer -> json.writeStringProperty("layer", layer.getLayer())
+                            .writeNumberProperty("memory_bytes", layer.getMemory())
+                            .writeNumberProperty("disk_bytes", layer.getDisk()));
             if (status.hasMirror()) {
                 lag(json.writeObjectPropertyStart("mirror"), status.getMirror());
                 json.writeEndObject();

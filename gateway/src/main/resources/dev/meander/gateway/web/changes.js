@@ -30,7 +30,7 @@ export function serverChanges(before, after) {
   return [...changed].map(([state, nodes]) => ({state, text: someOf(nodes)}));
 }
 
-function someOf(nodes) {
+export function someOf(nodes) {
   const named = nodes.slice(0, SERVERS_NAMED).map(node => node.name).join(', ');
   return nodes.length > SERVERS_NAMED ? `${named} and ${nodes.length - SERVERS_NAMED} more` : named;
 }

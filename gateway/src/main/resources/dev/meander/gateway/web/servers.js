@@ -1,8 +1,9 @@
 // Lists the servers, and names the slow ones.
 
+import {someOf} from './changes.js';
 import {$, compact, element, millis, serverLabel, tinted} from './view.js';
 
-const SLOWEST_SHOWN = 3, WARNINGS_SHOWN = 3;
+const SLOWEST_SHOWN = 3;
 const STANDS_STILL = 'Look for a lack of processor time or of memory there, or a paused machine.';
 const WHY_SLOW = {
   silent: node => `has not reported for ${node.silent_s.toFixed(1)} s. It may be frozen or cut off.`,
@@ -15,10 +16,10 @@ const slowestFirst = (a, b) => Boolean(b.slow) - Boolean(a.slow) || b.stalled - 
 
 export const slowOnes = nodes => nodes.filter(node => node.slow).sort(slowestFirst);
 
+/** One for each kind of slowness, however many servers have it. */
 export function warningsOfServers(nodes) {
-  const slow = slowOnes(nodes), more = slow.length - WARNINGS_SHOWN;
-  return [...slow.slice(0, WARNINGS_SHOWN).map(node => `${node.name} ${WHY_SLOW[node.slow](node)}`),
-    ...more > 0 ? [`${more} more ${more === 1 ? 'is' : 'are'} slow, and listed first below.`] : []];
+  return [...Map.groupBy(slowOnes(nodes), node => node.slow)].map(([kind, [worst, ...rest]]) =>
+    `${worst.name} ${WHY_SLOW[kind](worst)}${rest.length > 0 ? ` Likewise ${someOf(rest)}.` : ''}`);
 }
 
 /** Without `figures`, only the states are known. */
