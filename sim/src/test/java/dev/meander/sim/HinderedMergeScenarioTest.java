@@ -8,16 +8,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeMend;
+import dev.meander.wire.IndexTable;
 import dev.meander.wire.MergeSignal;
+import dev.meander.wire.Message;
 import dev.meander.wire.Order;
+import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge needs all three servers, and one of them fails it. The right range must not spend its time frozen. */
@@ -71,6 +80,27 @@ class HinderedMergeScenarioTest {
         merges();
     }
 
+    /** Such an entry would halt every replica that applies it. */
+    @ParameterizedTest
+    @EnumSource(names = {"INDEXES", "MEND"})
+    void aRecoveryLogsNothingInAFrozenRangeAndAsksAgain(RecoveryRequest.BodyCase step) {
+        RecoveryRequest.Builder request = step == RecoveryRequest.BodyCase.INDEXES
+                ? RecoveryRequest.newBuilder().setIndexes(IndexTable.getDefaultInstance())
+                : RecoveryRequest.newBuilder().setMend(HomeMend.getDefaultInstance());
+        third.drive.syncNanos += 2 * SECONDS;
+        stage.cluster.await("the freeze", 20, () -> {
+            orderMerge();
+            return stage.cluster.rangeOf(border).getFrozenInto() != 0;
+        });
+
+        assertThat(askAtBorder(request).getFailure().getCode()).isIn(Failure.Code.MISROUTED, Failure.Code.UNAVAILABLE);
+
+        third.drive.syncNanos -= 2 * SECONDS;
+        awaitMerge();
+        assertThat(askAtBorder(request).hasRecoveryReply()).isTrue();
+        stage.finish();
+    }
+
     /** It must either be found out, or hold the freeze that it has reported. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4, 8, 12, 16, 24, 32})
@@ -97,6 +127,18 @@ class HinderedMergeScenarioTest {
         stage.finish();
     }
 
+    private Message askAtBorder(RecoveryRequest.Builder request) {
+        Calls calls = new Calls(stage.client.loop, stage.cluster.network.attach(stage.client.loop));
+        Message.Builder message = Message.newBuilder().setRecovery(request.setKey(Wire.of(border)));
+        String address = stage.leader(border).computer.address();
+        CompletableFuture<Message> reply = new CompletableFuture<>();
+        return DropScenarios.call(stage, _ -> {
+                    calls.call(address, message, 5 * SECONDS, reply::complete);
+                    return reply;
+                })
+                .join();
+    }
+
     private void whenThirdReportsItsFreeze(Runnable action) {
         AtomicBoolean reported = new AtomicBoolean();
         stage.cluster.network.tap((from, to, message) -> {
@@ -121,11 +163,15 @@ class HinderedMergeScenarioTest {
     }
 
     private void merges() {
+        awaitMerge();
+        stage.finish();
+    }
+
+    private void awaitMerge() {
         stage.cluster.await("the merge", 90, () -> {
             orderMerge();
             return stage.cluster.ranges(Span.GROUND).size() == 1;
         });
-        stage.finish();
     }
 
     private void orderMerge() {

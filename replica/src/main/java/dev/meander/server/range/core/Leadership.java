@@ -213,10 +213,10 @@ public final class Leadership {
 
     /**
      * Logs the command. Unless this returns false, one callback runs later: {@code complete} with the result of
-     * applying it, or {@code lost} when this leader will never know.
+     * applying it, or {@code lost} when this leader will never know. A frozen range logs only a new description, such as its thaw.
      */
     public boolean propose(Command unmarked, Consumer<@Nullable Object> complete, Runnable lost) {
-        if (history.isTooEarlyFor(unmarked)) {
+        if (history.isTooEarlyFor(unmarked) || (freeze.isOn() && !unmarked.hasRedescribe())) {
             return false;
         }
         Command command = history.mark(unmarked);
