@@ -81,7 +81,7 @@ Both runs ended with the same items in both clusters.
 | Query p99 | 3.6 ms | 4.6 ms | 4.3 ms |
 | Write p99 | 17 ms | 20 ms | 14 ms |
 
-That table is of the run with the smaller lag. In the other, 13% of the mix's calls failed while the mirror ran. The cause is [not known](../docs/known-issues.md#outages-refusals-and-wrong-signals).
+That table is of the run with the smaller lag. In the other, 13% of the mix's calls failed while the mirror ran. The cause is [not known](../docs/known-issues.md).
 
 The first copy of the million items took 13 and 15 s. A mirror is one process, so at that rate 2 billion items take about 8 hours, and the source must keep its changes for as long. The link carries about 80 bytes for each change beyond its layer, id, value and fields,
 uncompressed. On the standby, an item takes up to 10 bytes more for its version.
