@@ -8,7 +8,6 @@ import dev.meander.wire.Message;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /** One end of a link within a loop. It encodes and parses all that it carries, as a socket's link does. */
 final class Pipe implements Link {
@@ -52,7 +51,9 @@ final class Pipe implements Link {
 
     @Override
     public void endFlat(ByteBuffer frame) {
-        Flat copy = Flat.parse(Arrays.copyOf(frame.array(), frame.position()));
+        byte[] payload = new byte[frame.position()];
+        frame.get(0, payload);
+        Flat copy = Flat.parse(payload);
         loop.execute(() -> other.handler.receivedFlat(other, copy));
     }
 
