@@ -41,6 +41,7 @@ final class Rehearsal implements Network {
     private final BooleanSupplier wanted;
     private final Map<String, Link.Handler> servers = new HashMap<>();
     private final Random random = new Random(1);
+    private final CompletableFuture<Integer> ended = new CompletableFuture<>();
     private int begun;
     private int succeeded;
 
@@ -50,11 +51,12 @@ final class Rehearsal implements Network {
     }
 
     /** On a thread of its own, for as long as it is wanted, unless this JVM has had one. If it fails, the code is only colder. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nobody is told how it ends.
     static void playOnce(BooleanSupplier wanted) {
         if (wanted.getAsBoolean() && PLAYED.compareAndSet(false, true)) {
             CompletableFuture<Object> over = new CompletableFuture<>();
             NettyRuntime runtime = NettyRuntime.start("meander-rehearsal", Security.none(), over::complete);
-            var unused = over.thenRun(runtime::close);
+            over.thenRun(runtime::close);
             runtime.execute(() -> play(runtime, wanted).handle((calls, failure) -> over.complete(calls)));
         }
     }
@@ -74,25 +76,23 @@ final class Rehearsal implements Network {
                         .limit(RANGES),
                 RANGES);
         AsyncClient client = AsyncClient.on(loop, this, ClientOptions.of("made-up:1"), () -> false);
-        return CompletableFuture.allOf(Stream.generate(() -> keepCalling(client, new CompletableFuture<>()))
-                        .limit(CALLERS)
-                        .toArray(CompletableFuture[]::new))
-                .thenApply(all -> succeeded);
+        IntStream.range(0, CALLERS).forEach(caller -> keepCalling(client));
+        return ended;
     }
 
-    private CompletableFuture<Void> keepCalling(AsyncClient client, CompletableFuture<Void> ended) {
-        if (begun == CALLS || !wanted.getAsBoolean()) {
-            ended.complete(null);
-        } else {
-            var unused = call(client, begun++).handle((result, failure) -> {
+    private void keepCalling(AsyncClient client) {
+        if (begun < CALLS && wanted.getAsBoolean()) {
+            var unused = call(client, begun++).whenComplete((result, failure) -> {
                 if (failure != null) {
-                    return ended.completeExceptionally(failure);
+                    ended.completeExceptionally(failure);
+                } else {
+                    succeeded++;
+                    keepCalling(client);
                 }
-                succeeded++;
-                return keepCalling(client, ended);
             });
+        } else if (succeeded == begun) {
+            ended.complete(succeeded);
         }
-        return ended;
     }
 
     private CompletableFuture<?> call(AsyncClient client, int number) {
