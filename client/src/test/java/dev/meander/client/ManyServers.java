@@ -27,6 +27,8 @@ final class ManyServers implements Network {
         LOSSY,
         /** All replies share one queue, which carries three quarters of what the searches need. */
         NARROW,
+        /** The route to all servers is longer, whatever the load. */
+        FAR,
         SERVER_DEAD,
         SERVER_SILENT,
         ZONE_DEAD,
@@ -41,6 +43,7 @@ final class ManyServers implements Network {
     Trouble trouble = Trouble.NONE;
     private long queuedUntilNanos;
     long messages;
+    long farNanos;
 
     /** Those of the client's TCP that have waited in vain for a message to ride on. */
     long bareAcks;
@@ -80,7 +83,7 @@ final class ManyServers implements Network {
             queuedUntilNanos = Math.max(queuedUntilNanos, loop.nanos()) + 2 * SECOND / (3L * rate);
             delay += queuedUntilNanos - loop.nanos();
         }
-        return delay;
+        return delay + (trouble == Trouble.FAR ? farNanos : 0);
     }
 
     private Message reply(FakeServer server, Message request) {

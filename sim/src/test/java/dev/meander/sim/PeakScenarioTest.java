@@ -3,7 +3,6 @@ package dev.meander.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.Peak.Phase;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,8 +28,6 @@ class PeakScenarioTest {
                 .searches()
                 .goodMillis
                 .getValueAtPercentile(99);
-        KnownIssue.shows(
-                "p99 after the overload",
-                () -> assertThat(millis).as("p99 after the overload").isLessThan(2000));
+        assertThat(millis).as("p99 after the overload").isLessThan(2000);
     }
 }

@@ -59,6 +59,7 @@ public final class Peers {
 
     private final Loop loop;
     private final Attention attention;
+    private final SharedQueue sharedQueue;
     private final Calls calls;
     /** Reads and pings have links of their own, which a server gives to its query threads. */
     private final Calls reads;
@@ -94,6 +95,7 @@ public final class Peers {
         this.map = map;
         this.loop = loop;
         this.attention = new Attention(loop);
+        this.sharedQueue = new SharedQueue(attention);
         this.stamps = stamps;
         this.extras = new ExtraRequests(loop);
         this.calls = calls;
@@ -206,6 +208,7 @@ public final class Peers {
         }
         if (timed) {
             peer.observe(now - sent, slowNanos(), now);
+            sharedQueue.observe(peer, now - sent, now);
             inFlight.observe(now - sent, listed.size());
         }
     }
@@ -236,7 +239,7 @@ public final class Peers {
     /** For a reply in any encoding that is no refusal. */
     private void answered(Window window, double ease, long sentNanos, long now) {
         window.ended(1, sentNanos);
-        window.answered(1, ease, sentNanos, now);
+        window.answered(1, Math.min(ease, sharedQueue.ease()), sentNanos, now);
         backlog.replied(window, now);
     }
 
@@ -316,7 +319,7 @@ public final class Peers {
     }
 
     /** Asks a loading server now and then how far it has come. That spares it all searches of the ground that it lacks. */
-    void followLoading(Peer peer, long now) {
+    public void followLoading(Peer peer, long now) {
         if (peer.isLoading() && now >= peer.askProgressNanos) {
             peer.askProgressNanos = Long.MAX_VALUE;
             ping(peer, reply -> {
