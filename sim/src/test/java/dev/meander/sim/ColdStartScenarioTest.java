@@ -256,8 +256,8 @@ class ColdStartScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4600, true", "7000, false"})
-    void aWriteWaitsForLoadingServersForHalfOfItsTime(long millis, boolean saved) {
+    @CsvSource({"4600, true", "7000, true", "8500, false"})
+    void aWriteWaitsForLoadingServersForMostOfItsTime(long millis, boolean saved) {
         Stage stage = new Stage(1, 3, Map.of());
         stage.put(Stage.bike(0), PLACE);
         stage.client.onFailure(_ -> {});

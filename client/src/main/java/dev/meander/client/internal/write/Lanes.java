@@ -35,6 +35,9 @@ final class Lanes {
     private static final Failure SHED =
             Wire.failure(Failure.Code.OVERLOADED, "the servers are given more writes than they can save");
 
+    private static final int TIMEOUTS_PER_LAST_TRY = 5;
+    private static final int LOOKS_PER_TIMEOUT = 50;
+
     private static final int WAIT_PER_TIME_LEFT = 4;
     private static final Failure NO_ROOM =
             Wire.failure(Failure.Code.OVERLOADED, "the cluster had no room for the write within the timeout");
@@ -257,8 +260,7 @@ final class Lanes {
             } else if (peer.equals(pending.heldBy)) {
                 owner.delay(pending);
             } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
-                // It would most likely end in doubt, and hold up those that have the time.
-                owner.refuse(pending, cluster.unavailable(route, peer.name() + " is still loading its ranges"));
+                awaitLoading(pending, route, peer, now);
             } else if (isTooLate(lane, pending, now)) {
                 owner.refuse(pending, NO_ROOM);
             } else if (!sender.offer(peer, pending)) {
@@ -270,6 +272,17 @@ final class Lanes {
             }
         }
         return true;
+    }
+
+    /** Sent now, the write would most likely end in doubt, and hold up those that have the time. A server that has loaded needs less. */
+    private void awaitLoading(PendingWrite pending, Route route, Peer peer, long now) {
+        if (pending.deadlineNanos - now > timeoutNanos / TIMEOUTS_PER_LAST_TRY) {
+            cluster.peers.followLoading(peer, now);
+            pending.pausedUntilNanos = now + timeoutNanos / LOOKS_PER_TIMEOUT;
+            owner.delay(pending);
+        } else {
+            owner.refuse(pending, cluster.unavailable(route, peer.name() + " is still loading its ranges"));
+        }
     }
 
     /**
