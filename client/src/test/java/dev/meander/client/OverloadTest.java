@@ -87,7 +87,8 @@ class OverloadTest {
     @Test
     void aClientThatIsOftenHeldUpRefusesNothingFromTwoSecondsAfterAnOverload() {
         AsyncClient client = forOtherThreads(options -> options.withMaxReads(1000));
-        IntStream.range(0, 9000).forEach(i -> client.search(HERE));
+        List<CompletableFuture<Answer>> flood =
+                IntStream.range(0, 9000).mapToObj(i -> client.search(HERE)).toList();
 
         // Other threads go on calling while this one is held up.
         List<CompletableFuture<Answer>> calls = new ArrayList<>();
@@ -100,6 +101,7 @@ class OverloadTest {
         }
 
         assertThat(calls.get(0)).isCompletedExceptionally();
+        assertThat(flood).anyMatch(CompletableFuture::isCompletedExceptionally);
         assertThat(calls.subList(1000, 2000))
                 .allSatisfy(call -> assertThat(call).isCompleted());
     }
