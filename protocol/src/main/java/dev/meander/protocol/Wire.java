@@ -35,6 +35,9 @@ public final class Wire {
     /** The cause of an {@code IN_DOUBT} that no retry will settle: a recovery may have lost the receipt of the write's key. */
     public static final String KEY_IN_DOUBT = "key_in_doubt";
 
+    /** The cause of a refusal by a range whose replicas do not hear each other in time, or cannot save. */
+    public static final String NO_MAJORITY = "no_majority";
+
     /** The cause of a write's return, once its request's patience has run out. */
     public static final String GROUND_SILENT = "ground_silent";
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.SlowedCluster.Shape;
 import dev.meander.sim.cluster.Machine;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,9 +45,7 @@ class SlowNetworkScenarioTest {
         assertThat(slowed.run(3, 1)).as("%s", slowed.report).isZero();
         var _ = delayOne(slowed, 7000);
 
-        int failed = slowed.run(10, 1);
-        KnownIssue.shows(
-                "failed calls", () -> assertThat(failed).as("failed calls").isZero());
+        assertThat(slowed.run(10, 1)).as("%s", slowed.report).isZero();
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeHint;
+import dev.meander.wire.Warmth;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -136,6 +137,19 @@ public final class Cluster {
         return 2 * present > route.range().getMembers().getVotersCount();
     }
 
+    /**
+     * Whether a majority of its voters lives, and another is away or has just started. Every call then needs the slower of
+     * two servers. So a refusal shows neither a lost range nor too much load, and most likely a later try succeeds.
+     */
+    public boolean isShortHanded(Route route) {
+        long now = loop.nanos();
+        long living = voters(route)
+                .filter(peer -> !peer.isReplaced() && (!peers.seemsAway(peer) || peer.mayOnlyBeLate(now)))
+                .count();
+        return 2 * living > route.range().getMembers().getVotersCount()
+                && voters(route).anyMatch(peer -> peers.seemsAway(peer) || peer.warmth != Warmth.WARM);
+    }
+
     /** Whether the range can be expected to serve once a restarted server has loaded it. */
     public boolean isLoading(Route route) {
         return voters(route).anyMatch(peer -> peer.isLoading() && peer.isFresh(loop.nanos())) && reachesMajority(route);
@@ -143,15 +157,21 @@ public final class Cluster {
 
     /** Notes that no replica of the route could be used just now. True when waiting longer is pointless. */
     public boolean isHopeless(@Nullable Route route) {
+        return isHopeless(route, route != null && isShortHanded(route));
+    }
+
+    /** A range is given much longer if the caller is {@code patient}. */
+    public boolean isHopeless(@Nullable Route route, boolean patient) {
         feed.refresh();
         if (route != null && isLoading(route)) {
             outages.loading(route.span());
             return false;
         }
         if (route != null) {
-            return outages.failed(route.span(), reachesMajority(route));
+            return outages.failed(route.span(), reachesMajority(route), patient);
         }
         Failure failure = feed.failure();
-        return failure != null && (failure.getCode() == Failure.Code.UNAUTHORIZED || outages.failed(Span.ALL, false));
+        return failure != null
+                && (failure.getCode() == Failure.Code.UNAUTHORIZED || outages.failed(Span.ALL, false, false));
     }
 }

@@ -3,7 +3,8 @@ package dev.meander.client.internal.routing;
 import dev.meander.protocol.Loop;
 
 /**
- * One budget for the requests that a thread sends only because a server is late: hedges, second witnesses and probes. It
+ * One budget for the requests that a thread sends only because a server is late: hedges, second witnesses, probes, and
+ * further tries of the reads that a short-handed range refuses. It
  * earns a share of the calls that servers answer, so a cluster that is late everywhere gets little more than its calls,
  * whatever its size. What it saves in calm pays for all the reads that a failure catches.
  */

@@ -1,7 +1,6 @@
 package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.ClusterMap.Route;
-import dev.meander.protocol.Failover;
 import dev.meander.protocol.Ids;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -46,18 +45,12 @@ public final class LeaderSearch {
             }
             if (peer.isDown(now)) {
                 peers.probe(peer);
-                disputed |= !tried.contains(peer) && mayOnlyBeLate(peer, now);
+                disputed |= !tried.contains(peer) && peer.mayOnlyBeLate(now);
             } else if (!tried.contains(peer) && (leads || next == null)) {
                 next = peer;
             }
         }
         return next;
-    }
-
-    /** No replica misses a majority sooner than this after losing it, so this server's silence is not what it has missed. */
-    private static boolean mayOnlyBeLate(Peer peer, long now) {
-        long heard = Math.max(peer.detector.heardNanos(), peer.callDetector.heardNanos());
-        return now - heard < Failover.UNKNOWN.electionNanos();
     }
 
     /** This node, or a way to it through another server. Null if it seems to be down. */
@@ -96,6 +89,11 @@ public final class LeaderSearch {
         unavailableRange = failure.getHintsCount() == 0
                 ? 0
                 : failure.getHints(0).getRange().getId();
+    }
+
+    /** Whether the home's leader has refused the write, which it does for the ground's sake. */
+    public boolean blamesGround() {
+        return leaderRefused;
     }
 
     /** A server has turned the write away, and seen no want of a majority. */

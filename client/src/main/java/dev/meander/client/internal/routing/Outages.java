@@ -18,6 +18,9 @@ public final class Outages {
     private static final long FORGET_NANOS = 2_000_000_000L;
     private static final int MAX_OUTAGES = 256;
 
+    /** A patient call gives a range so many times as long. After that the range most likely waits for the operator. */
+    private static final int PATIENT_STALLS = 8;
+
     /** Between the tries of a range that is being loaded. Each takes processor time from the loading. */
     private static final long LOADING_GAP_NANOS = 500_000_000;
 
@@ -56,7 +59,7 @@ public final class Outages {
      * Notes that every replica of this span has just been tried in vain. True when it is time to give up. Once a majority is
      * {@code reached} again, it gets as long as after any failure, however long it was away.
      */
-    boolean failed(Span span, boolean reached) {
+    boolean failed(Span span, boolean reached, boolean patient) {
         long now = loop.nanos();
         Outage outage = outages.get(span);
         if (outage == null || now - outage.lastNanos > FORGET_NANOS) {
@@ -70,12 +73,13 @@ public final class Outages {
         outage.sinceNanos = reached && !outage.reached ? now : outage.sinceNanos;
         outage.reached = reached;
         outage.lastNanos = now;
-        return now - outage.sinceNanos >= map.failover().stallNanos();
+        return now - outage.sinceNanos
+                >= (patient ? PATIENT_STALLS : 1) * map.failover().stallNanos();
     }
 
     /** As {@link #failed}, but the time so far does not count. */
     void loading(Span span) {
-        failed(span, true);
+        failed(span, true, false);
         Outage outage = outages.get(span);
         if (outage != null) {
             outage.sinceNanos = outage.lastNanos;

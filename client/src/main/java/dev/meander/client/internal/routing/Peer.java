@@ -2,6 +2,7 @@ package dev.meander.client.internal.routing;
 
 import static dev.meander.client.internal.routing.FailureDetector.NEVER;
 
+import dev.meander.protocol.Failover;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.LoadOrder;
 import dev.meander.wire.Members;
@@ -157,6 +158,11 @@ public final class Peer {
     /** Whether it has just shown that it is alive. */
     public boolean isFresh(long now) {
         return !isDown(now) && (detector.isFresh(now) || callDetector.isFresh(now));
+    }
+
+    /** No replica misses a majority sooner than this after losing it, so this server's silence is not what it has missed. */
+    boolean mayOnlyBeLate(long now) {
+        return now - Math.max(detector.heardNanos(), callDetector.heardNanos()) < Failover.UNKNOWN.electionNanos();
     }
 
     /** Whether it has ever answered a small read or a ping. */

@@ -31,6 +31,18 @@
  * stop while any is late ({@code ExtraRequests}). Otherwise, when all are late, each one's silence would bring more work
  * to the others, who would fall silent in turn.
  *
+ * <h2>Short-handed ranges</h2>
+ *
+ * <p>While one voter is away or cold, every call needs the slower of the other two ({@code Cluster.isShortHanded}). If that
+ * one is held up, the range loses its leases or its leader for some seconds, and its servers refuse calls as if it had no majority or
+ * too much load. The client can see that a majority lives, so such calls go on trying while they have time.
+ *
+ * <ul>
+ *   <li>Only a few reads of a range that is out go round its replicas ({@code Outages}). One that is refused as a crowd's pays for
+ *       each further try ({@code ExtraRequests}), so a true crowd is still shed.
+ *   <li>A write stops with a fifth of its time left, so that it ends refused and not in doubt.
+ * </ul>
+ *
  * <h2>A server that fails</h2>
  *
  * <p>A server is <em>silent</em> while it owes a reply to a read or a ping and sends not a byte, so a large answer is

@@ -140,6 +140,11 @@ final class Lanes {
         return pending.deadlineNanos - now >= timeoutNanos / 2;
     }
 
+    /** Whether another attempt would most likely have a known outcome. */
+    boolean hasTimeToRetry(PendingWrite pending, long now) {
+        return pending.deadlineNanos - now >= timeoutNanos / (WAIT_PER_TIME_LEFT + 1);
+    }
+
     void drain(long now) {
         List<Lane> served = new ArrayList<>(0);
         waiting.removeIf(lane -> {
@@ -262,7 +267,8 @@ final class Lanes {
             } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
                 awaitLoading(pending, route, peer, now);
             } else if (isTooLate(lane, pending, now)) {
-                owner.refuse(pending, NO_ROOM);
+                boolean outwaited = pending.resent && !pending.overloaded;
+                owner.refuse(pending, outwaited ? cluster.unavailable(route, pending.refusal) : NO_ROOM);
             } else if (!sender.offer(peer, pending)) {
                 lane.crowdedNanos = now;
                 return false;

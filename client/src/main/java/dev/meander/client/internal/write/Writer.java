@@ -22,6 +22,7 @@ import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Writer implements Lanes.Owner {
     private static final long TICK_NANOS = 25_000_000;
-    private static final long MAX_DROP_PAUSE_NANOS = 200_000_000;
+    private static final long MAX_PAUSE_NANOS = 200_000_000;
     private static final long PING_POLL_NANOS = 500_000;
 
     /** A home may take about an election's time to refuse a write for its ground, since it asks every replica. */
@@ -216,8 +217,11 @@ public final class Writer implements Lanes.Owner {
                 pending.toured = true;
                 resend(pending);
             } else if ((cluster.isLoading(route) ? lanes.mayAwaitLoading(pending, now) : tour.isDisputed())
-                    && !cluster.isHopeless(route)) {
+                    && !cluster.isHopeless(route, false)) {
                 // That server may have been cut off, while the others are only changing their leader.
+                resend(pending);
+            } else if (outwaitsOutage(pending, tour.blamesGround() ? groundOf(pending.write) : route, now)) {
+                pause(pending);
                 resend(pending);
             } else {
                 refuseWithFollowers(pending, Wire.failure(Failure.Code.UNAVAILABLE, pending.refusal), now);
@@ -225,6 +229,28 @@ public final class Writer implements Lanes.Owner {
         } else if (!isFresh(peer, now) || !sender.offer(peer, pending)) {
             delayed.add(pending);
         }
+    }
+
+    private boolean outwaitsOutage(PendingWrite pending, @Nullable Route blamed, long now) {
+        if (blamed == null || !pending.mayOutwait || !lanes.hasTimeToRetry(pending, now)) {
+            return false;
+        }
+        cluster.watchVoters(blamed);
+        return cluster.isShortHanded(blamed) && !cluster.isHopeless(blamed, true);
+    }
+
+    /** Whether a failure explains that the write's home or ground is behind. */
+    private boolean outwaitsBacklog(PendingWrite pending, long now) {
+        return lanes.hasTimeToRetry(pending, now)
+                && !cluster.overload.isShedding(now)
+                && Stream.of(cluster.map.route(pending.homeKey()), groundOf(pending.write))
+                        .anyMatch(route -> route != null && cluster.isShortHanded(route));
+    }
+
+    /** Null if the write names no new place. */
+    private @Nullable Route groundOf(WriteSpec write) {
+        Key destination = write.destination();
+        return destination == null ? null : cluster.map.route(destination);
     }
 
     /**
@@ -253,11 +279,10 @@ public final class Writer implements Lanes.Owner {
 
     /** Of two writes of one item, which have its home and its present ground in common. */
     private boolean needsAllOf(WriteSpec write, WriteSpec other) {
-        Key wanted = other.destination();
         Key own = write.destination();
-        Route ground = wanted == null ? null : cluster.map.route(wanted);
+        Route ground = groundOf(other);
         return (write.extras.ttlMillis() > 0 || other.extras.ttlMillis() == 0)
-                && (wanted == null
+                && (other.destination() == null
                         || (own != null && ground != null && ground.span().contains(own)));
     }
 
@@ -331,6 +356,8 @@ public final class Writer implements Lanes.Owner {
         pending.turnedAway = dropping || failure.getCode() == Failure.Code.STALE_STAMP;
         if (pending.tour == null || pending.tour.isBestReason(failure)) {
             pending.refusal = failure.getMessage();
+            pending.mayOutwait =
+                    failure.getCause().isEmpty() || failure.getCause().equals(Wire.NO_MAJORITY);
         }
         switch (failure.getCode()) {
             case CONFLICT -> {
@@ -376,6 +403,9 @@ public final class Writer implements Lanes.Owner {
                     pending.refusedBy = peer;
                     if (pending.caller.isBulk()) {
                         resend(pending);
+                    } else if (outwaitsBacklog(pending, cluster.loop.nanos())) {
+                        pause(pending);
+                        resend(pending);
                     } else {
                         lanes.refusedByHome(failure, cluster.loop.nanos());
                         refuse(pending, failure);
@@ -419,17 +449,17 @@ public final class Writer implements Lanes.Owner {
             refuseWithFollowers(pending, Wire.failure(Failure.Code.UNAVAILABLE, failure.getMessage()), now);
         } else {
             if (cause.equals(LayerNames.CLOSED)) {
-                awaitDrop(pending);
+                pause(pending);
             }
             delayed.add(pending);
         }
     }
 
     /** No attempt is made so near the deadline that the write could end in doubt. */
-    private void awaitDrop(PendingWrite pending) {
+    private void pause(PendingWrite pending) {
         long now = cluster.loop.nanos();
         pending.tour = null;
-        pending.pauseNanos = Math.min(Math.max(2 * pending.pauseNanos, TICK_NANOS / 2), MAX_DROP_PAUSE_NANOS);
+        pending.pauseNanos = Math.min(Math.max(2 * pending.pauseNanos, TICK_NANOS / 2), MAX_PAUSE_NANOS);
         pending.pausedUntilNanos =
                 pending.deadlineNanos - now > 2 * pending.pauseNanos ? now + pending.pauseNanos : pending.deadlineNanos;
     }

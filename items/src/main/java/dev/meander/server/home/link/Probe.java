@@ -62,7 +62,7 @@ final class Probe {
         return overdue
                 ? Wire.failure(
                         Failure.Code.UNAVAILABLE,
-                        "no_majority",
+                        Wire.NO_MAJORITY,
                         "range " + hint.getRange().getId() + " has no majority")
                 : null;
     }

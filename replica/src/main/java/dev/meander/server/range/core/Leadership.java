@@ -181,12 +181,12 @@ public final class Leadership {
             return replica.notLeader();
         }
         if (!raft.hasQuorumOf(member -> !peers.logHangs(Ids.nodeOf(member)))) {
-            return refusal(Failure.Code.UNAVAILABLE, "no_majority", "has no majority whose disks are working");
+            return refusal(Failure.Code.UNAVAILABLE, Wire.NO_MAJORITY, "has no majority whose disks are working");
         }
         if (!host.mayWrite(replica)) {
             return refusal(
                     Failure.Code.UNAVAILABLE,
-                    "no_majority",
+                    Wire.NO_MAJORITY,
                     "takes no writes while its leader reaches no more than half of the servers");
         }
         if (!replica.account.mayPropose(unappliedBytes)) {

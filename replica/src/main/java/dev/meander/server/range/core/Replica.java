@@ -302,7 +302,7 @@ public final class Replica implements Member {
         boolean lost = lacksMajority();
         return Failure.newBuilder()
                 .setCode(lost ? Failure.Code.UNAVAILABLE : Failure.Code.MISROUTED)
-                .setCause(lost ? "no_majority" : "")
+                .setCause(lost ? Wire.NO_MAJORITY : "")
                 .setMessage("range " + id()
                         + (lost
                                 ? " has no majority"
