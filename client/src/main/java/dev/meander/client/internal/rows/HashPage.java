@@ -6,7 +6,8 @@ import java.util.Arrays;
 
 /**
  * A few thousand 128-bit hashes, in buckets of eight slots. One word holds a bucket's eight one-byte tags, so a new hash
- * is compared with all of them at once, and reads a whole one only where a tag matches. Tag 0 marks a free slot.
+ * is compared with all of them at once, and reads a whole one only where a tag matches. Tag 0 marks a free slot. The hashes themselves lie
+ * in the order in which they came, so that adding one writes next to the last, and the rest stays in the cache.
  */
 public final class HashPage {
     private static final int BUCKETS = 512;
@@ -15,7 +16,7 @@ public final class HashPage {
     private static final long HIGHS = 0x8080808080808080L;
 
     static final int CAPACITY = BUCKETS * SLOTS * 85 / 100;
-    static final int BYTES = BUCKETS * SLOTS * (1 + 2 * Long.BYTES);
+    static final int BYTES = BUCKETS * SLOTS * (1 + Character.BYTES) + CAPACITY * 2 * Long.BYTES;
 
     /**
      * Spare pages, for any thread. New ones would live just long enough to be copied by the collector, in pauses that
@@ -54,8 +55,10 @@ public final class HashPage {
     int depth;
 
     private final long[] tags = new long[BUCKETS];
-    /** For each slot, the two halves of its hash. The first chooses the bucket and the tag. */
-    private final long[] halves = new long[2 * BUCKETS * SLOTS];
+    /** For each slot, where its hash is. */
+    private final char[] places = new char[BUCKETS * SLOTS];
+    /** The two halves of each hash. The first chooses the bucket and the tag. */
+    private final long[] halves = new long[2 * CAPACITY];
 
     private int size;
 
@@ -80,7 +83,7 @@ public final class HashPage {
             long word = tags[bucket];
             for (long marks = matches(word, tag(first)); marks != 0; marks &= marks - 1) {
                 int slot = Long.numberOfTrailingZeros(marks) / 8;
-                int at = 2 * (bucket * SLOTS + slot);
+                int at = places[bucket * SLOTS + slot];
                 if (slot < used(word) && halves[at] == first && halves[at + 1] == second) {
                     return true;
                 }
@@ -91,7 +94,7 @@ public final class HashPage {
         }
     }
 
-    /** The halves are mostly only written, and the processor does not wait for a write. */
+    /** The rest is mostly only written, and the processor does not wait for a write. */
     long touch(long first) {
         return tags[home(first)];
     }
@@ -99,11 +102,8 @@ public final class HashPage {
     /** Copies each hash to one of the two, by the next bit of its second half. */
     void dealTo(HashPage low, HashPage high) {
         HashPage[] byBit = {low, high};
-        for (int bucket = 0; bucket < BUCKETS; bucket++) {
-            for (int slot = 0; slot < used(tags[bucket]); slot++) {
-                int at = 2 * (bucket * SLOTS + slot);
-                byBit[(int) (halves[at + 1] << depth >>> 63)].put(halves[at], halves[at + 1]);
-            }
+        for (int at = 0; at < 2 * size; at += 2) {
+            byBit[(int) (halves[at + 1] << depth >>> 63)].put(halves[at], halves[at + 1]);
         }
     }
 
@@ -114,8 +114,9 @@ public final class HashPage {
         }
         int slot = used(tags[bucket]);
         tags[bucket] |= (long) tag(first) << (8 * slot);
-        halves[2 * (bucket * SLOTS + slot)] = first;
-        halves[2 * (bucket * SLOTS + slot) + 1] = second;
+        places[bucket * SLOTS + slot] = (char) (2 * size);
+        halves[2 * size] = first;
+        halves[2 * size + 1] = second;
         size++;
     }
 
