@@ -41,6 +41,9 @@ final class AreaSearch {
     /** Stopping a block short of a full page usually saves cutting it down afterwards. */
     private final int enoughBytes;
 
+    /** A part of the answer is of no use, so no layer leaves work for the others, and nothing is cut down. */
+    private final boolean onlyWhole;
+
     private final Hits hits;
     private final SpanSet answered;
 
@@ -54,7 +57,8 @@ final class AreaSearch {
     private long byteLimit;
     private int workLimit;
 
-    AreaSearch(Search search, Kernels kernels, Hits hits, SpanSet answered) {
+    AreaSearch(Search search, boolean onlyWhole, Kernels kernels, Hits hits, SpanSet answered) {
+        this.onlyWhole = onlyWhole;
         this.area = search.area();
         this.selection = Selection.of(search, kernels);
         this.sieve = Sieve.of(area, kernels);
@@ -103,10 +107,14 @@ final class AreaSearch {
         for (Layer layer : shares ? largestFirst(layers) : layers) {
             byteLimit = hits.bytes() + (long) Math.ceil(share * (enoughBytes - bytesBefore));
             share = 1;
-            workLimit = work() + workEach;
+            workLimit = onlyWhole ? Math.max(MAX_WORK, work() + MIN_WORK_PER_LAYER) : work() + workEach;
             Visit root = visit(layer.root, index.straddles(new Span(start, stop)), false);
             fetch(new Visit[] {root}, 1);
-            if (!descend(layer, root)) {
+            boolean finished = descend(layer, root);
+            if (onlyWhole && (!finished || hits.bytes() > pageBytes)) {
+                return false;
+            }
+            if (!finished) {
                 hits.keepBefore(stop);
             }
             if (hits.bytes() > 2L * pageBytes) {

@@ -22,13 +22,13 @@ public final class Searcher {
 
     private static final int KEPT_BYTES = 3 << 20;
 
-    /** A thread that has made fewer would not repay the {@link VectorWarmUp}. */
-    private static final int BUSY_SEARCHES = 10_000;
+    /** A thread whose searches have taken rows from fewer blocks would not repay the {@link VectorWarmUp}. */
+    private static final int BUSY_BLOCKS = 50_000;
 
     private final Candidates candidates = new Candidates();
     private ByteBuffer buffer = ByteBuffer.allocate(64 << 10);
     private Kernels kernels;
-    private long searches;
+    private long blocks;
 
     public Searcher() {
         this(VectorWarmUp.isDone() ? new VectorKernels() : new PlainKernels());
@@ -49,7 +49,7 @@ public final class Searcher {
         Search search = Search.of(request, area);
         Found found = request.hasGridZoom()
                 ? count(search, request.getGridZoom(), ground, reply)
-                : find(search, ground, search.isNearest() ? List.of() : area.covering(), true);
+                : find(search, ground, search.isNearest() ? List.of() : area.covering(), false);
         if (found.gaveUp) {
             reply.setGaveUpAtM(found.radiusMeters);
             return found.radiusMeters;
@@ -72,22 +72,22 @@ public final class Searcher {
     }
 
     /**
-     * Chooses the rows, and copies none yet.
+     * Chooses the rows of a whole answer, and copies none yet. If it says that the page is full, they are of no use.
      *
      * @param covering holds all of the area. A nearest search needs none.
      * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
      */
     public Found find(Search search, Ground ground, List<Span> covering) {
-        return find(search, ground, covering, false);
+        return find(search, ground, covering, true);
     }
 
-    private Found find(Search search, Ground ground, List<Span> covering, boolean measuresLast) {
+    private Found find(Search search, Ground ground, List<Span> covering, boolean onlyWhole) {
         Found found = begin(search);
         if (search.limit() == 0) {
-            AreaSearch page = new AreaSearch(search, kernels, found.hits, found.answered);
+            AreaSearch page = new AreaSearch(search, onlyWhole, kernels, found.hits, found.answered);
             found.pageFull = !page.run(new Survey(ground), covering);
             found.mayRepeat = page.mayRepeat();
-            if (found.hits.bytes() > search.pageBytes()) {
+            if (!onlyWhole && found.hits.bytes() > search.pageBytes()) {
                 SharedKey.cut(search, found);
             }
         } else if (!search.isNearest()) {
@@ -97,13 +97,14 @@ public final class Searcher {
         } else {
             NearestSearch nearest =
                     new NearestSearch(search, vicinity(search), kernels, candidates, found.hits, found.answered);
-            found.radiusMeters = nearest.run(new Survey(ground), measuresLast);
+            found.radiusMeters = nearest.run(new Survey(ground), !onlyWhole);
             found.gaveUp = nearest.gaveUp();
             if (found.hits.bytes() > MAX_NEAREST_BYTES) {
                 found.hits.makeBare();
                 found.pageFull = true;
             }
         }
+        blocks += 1 + found.hits.size;
         return found;
     }
 
@@ -114,7 +115,8 @@ public final class Searcher {
     }
 
     private Found begin(Search search) {
-        if (++searches % BUSY_SEARCHES == 0 && kernels instanceof PlainKernels) {
+        if (blocks >= BUSY_BLOCKS && kernels instanceof PlainKernels) {
+            blocks = 0;
             VectorWarmUp.begin();
             kernels = VectorWarmUp.isDone() ? new VectorKernels() : kernels;
         }

@@ -30,6 +30,7 @@ import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -221,6 +222,22 @@ class SearcherTest {
     }
 
     @Test
+    void oneLayerMayTakeAllTheWorkOfAWholeAnswer() {
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 20_000; i++) {
+            ranges.put(Item.of(i < 9 ? "small" + i : "large", "id" + i, 10 + i * 1e-7, 20, 1, 0));
+        }
+        Circle all = new Circle(10, 20, 1000);
+        QueryRequest request =
+                QueryRequest.newBuilder().setPageBytes(Searcher.MAX_PAGE_BYTES).build();
+
+        Found found = searcher.find(Search.of(request, all), ranges.ground(ALL), all.covering());
+
+        assertFalse(found.pageFull());
+        assertThat(itemsOf(found)).hasSize(20_000);
+    }
+
+    @Test
     void aPolygonThatIsDearToTestGetsShorterPages() {
         Ranges ranges = new Ranges();
         for (int i = 0; i < 1000; i++) {
@@ -305,6 +322,21 @@ class SearcherTest {
             answered.spans().forEach(left::remove);
         }
         assertThat(left.spans()).noneMatch(span -> area.covering().stream().anyMatch(span::overlaps));
+
+        Found whole = searcher.find(Search.of(request, area), world.ranges.ground(asked), area.covering());
+        assertFalse(pages == 1 && whole.pageFull());
+        if (!whole.pageFull()) {
+            assertEquals(matches, itemsOf(whole));
+        }
+    }
+
+    /** In the order of their keys. */
+    private static List<Item> itemsOf(Found found) {
+        ByteBuffer rows = ByteBuffer.allocate(found.mostBytes());
+        found.copyTo(rows);
+        return items(QueryReply.newBuilder().setRowGroups(ByteString.copyFrom(rows.flip()))).stream()
+                .sorted(Comparator.comparing(Item::key))
+                .toList();
     }
 
     private void checkNearest(World world, Vicinity area) {
