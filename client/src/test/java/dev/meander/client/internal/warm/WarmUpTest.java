@@ -63,8 +63,8 @@ class WarmUpTest {
     }
 
     private int rehearse(BooleanSupplier wanted) throws Exception {
-        return CompletableFuture.supplyAsync(() -> Rehearsal.play(runtime, wanted), runtime::execute)
-                .thenCompose(played -> played)
+        return CompletableFuture.completedFuture(wanted)
+                .thenComposeAsync(onLoop -> Rehearsal.play(runtime, onLoop), runtime)
                 .get(120, SECONDS);
     }
 
