@@ -28,4 +28,4 @@ all servers in place while all are slow, though a tester saw one step aside for 
 
 None was kept. Left to try: a follower leaves a slow leader if the other follower is prompt and finds it slow too. That changes elections, on which leases rest.
 
-**Test.** `SlowNetworkScenarioTest`. Without the fix, six servers failed 864 calls in 44 s. `noCallFailsAsItsPacketsBeginToComeSecondsLate` is expected to fail.
+**Test.** `SlowNetworkScenarioTest`. Without the fix, six servers failed 864 calls in 44 s. `noCallFailsAsItsPacketsBeginToComeSecondsLate` passes since clients [outwait such refusals](../short-handed-ranges.md). The delays that rise over 4 s were not run again.
