@@ -329,3 +329,5 @@ Written before the runs.
 4. What does an operation cost there, and how busy is the control range's leader?
 
 At most 2,048 cores can be had, and the 400 used 1,600. So each of the 1,000 gets 1.5 cores in place of 2.5, and the load rises in held steps, since the machines may give before the peak.
+
+**On 96 servers with four load machines,** asked after the run on 1,000: does a client that fills its own network now keep its goodput and recover? That mend has been seen only in the simulator, and one machine's loopback cannot be filled.
