@@ -36,7 +36,7 @@ The client can tell these cases apart. A range is **short-handed** if a majority
 | After 32 s of one outage, calls fail at once again | Two replicas that answer may be waiting for the operator. Calls that each wait 10 s would then fill `maxReads`. |
 | A read pays for each try after a crowd's refusal, from the budget for hedges | A true crowd beside a dead server would otherwise ask a hundred times for each search |
 | A write stops with a fifth of its time left | Its last attempt must be answered, or it ends in doubt |
-| A write is not sent again for an overload while the client sheds, nor ever for a full disk, a restore or a recovery | Waiting cures none of these |
+| None of it holds while the client sheds an overload, nor for a full disk, a restore or a recovery | Waiting cures none of these |
 
 It ends one known issue: no call fails now as [a server's packets begin to come seconds late](bugs/a-late-server-kept-its-leads.md).
 
@@ -51,7 +51,7 @@ Failed calls. The machine was shared and busy, and each cell is one run. No chec
 | 85% | First; second | 14,500 | Not run | **154,096; 61,360**, with tracing in the client |
 
 **So the rule cures an outage of seconds, and not a lack of capacity.** At 85% the sound servers and the clients were saturated too. Reads waited for seconds for room at the *sound* server, whose windows were full of reads that waited for the held-up one.
-Calls that fail early are a relief then, and the rule takes that away.
+Calls that fail early are a relief then, and the rule took that away. So it is now off while the client sheds. The runs above had that exception only for overloaded writes.
 
 **The first cut is the bad one.** We then switched the rule on and off within one cluster, at 80% and 12,000 calls a second. The first cut, without it, failed 28,827 calls. The next six failed none, two of them without it.
 That design could not compare anything. Either compiled code is thrown away on paths that no failure has taken before, or the held-up server keeps fewer leads afterwards. We did not find out which.

@@ -96,6 +96,23 @@ class ShortHandedTest {
         assertThat(timeToFail(put(), ErrorCode.UNAVAILABLE)).isLessThan(1000 * MS);
     }
 
+    @Test
+    void norIsAnyInALastingOverload() {
+        for (FakeServer server : left) {
+            server.queuedMillis = 100;
+            server.replyDelayNanos = 100 * MS;
+        }
+        for (long at = 0; at < 2 * TIMEOUT; at += 2 * MS) {
+            cluster.loop.schedule(at, () -> {
+                CompletableFuture<Answer> unused = client.search(HERE);
+            });
+        }
+        cluster.loop.runFor(TIMEOUT);
+        refuseWrites(Code.UNAVAILABLE, Wire.NO_MAJORITY, TIMEOUT);
+
+        assertThat(timeToFail(put(), ErrorCode.UNAVAILABLE)).isLessThan(2000 * MS);
+    }
+
     private CompletableFuture<?> put() {
         return client.put("a", "x", 10, 10, new byte[1]);
     }

@@ -140,13 +140,15 @@ public final class Cluster {
     /**
      * Whether a majority of its voters lives, and another is away or has just started. Every call then needs the slower of
      * two servers. So a refusal shows neither a lost range nor too much load, and most likely a later try succeeds.
+     * Not so while this client sheds: calls that wait would then only take the room of those that can be served.
      */
     public boolean isShortHanded(Route route) {
         long now = loop.nanos();
         long living = voters(route)
                 .filter(peer -> !peer.isReplaced() && (!peers.seemsAway(peer) || peer.mayOnlyBeLate(now)))
                 .count();
-        return 2 * living > route.range().getMembers().getVotersCount()
+        return !overload.isShedding(now)
+                && 2 * living > route.range().getMembers().getVotersCount()
                 && voters(route).anyMatch(peer -> peers.seemsAway(peer) || peer.warmth != Warmth.WARM);
     }
 

@@ -242,7 +242,6 @@ public final class Writer implements Lanes.Owner {
     /** Whether a failure explains that the write's home or ground is behind. */
     private boolean outwaitsBacklog(PendingWrite pending, long now) {
         return lanes.hasTimeToRetry(pending, now)
-                && !cluster.overload.isShedding(now)
                 && Stream.of(cluster.map.route(pending.homeKey()), groundOf(pending.write))
                         .anyMatch(route -> route != null && cluster.isShortHanded(route));
     }
