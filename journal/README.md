@@ -208,6 +208,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The simulator](simulator.md) | Reads are judged item by item. It found a lost write at seed 3,032; of 100,160 later seeds six failed, none with a wrong answer or a loss. |
 | [Checking the fixes of 0.6.0](checking-the-fixes.md) | What new testers found in 0.5.0 and in its fixes, and the leads that are left. |
 | [Testing the rebuild of 0.7.0](testing-the-rebuild.md) | Upgrades, request keys, the new index, streams, shapes, the archive, lookups and the standby held on real processes. A late drop lost a put, edges of 180 degrees were misread, a half-restored layer passed for whole, and Parquet's second geometry passed for its first; all are mended. |
+| [The last check of 0.7.0](checking-0.7.0.md) | Each promise and how it was checked, the roll from 0.6.0, and a verdict on each changed test and guarantee. A recovery could halt a frozen range, which is mended. |
 | [Where the manual contradicted itself](contradictions-in-the-manual.md) | Most of the 32 places were mistakes of one page. Three stronger statements could not be kept. |
 | [Checking from outside](outside-check.md) | `meander check` judges a record of real processes under faults. Its finds include a get past its timeout and old values after `recover`; disks restored from copies about 1 s apart gave wrong answers, [as they still can at cluster version 1](bugs/close-copies-pass-as-healthy.md). |
 | [What a reading found](review.md) | Faults that the seeds missed, since fixed: any disk error emptied a server, a restarted follower could read stale, and requests lacked bounds. |
