@@ -200,6 +200,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Starting processes](launching.md) | `--init` founds only when every other listed server says that it has no cluster. A wait for health accepts only fresh reports; [upgrades](upgrades.md#what-the-first-roll-showed) adds catching up. |
 | [Mixing releases](upgrades.md) | Every message, log batch and checkpoint carries the cluster version, at 3 bytes a message, and the operator raises it. No roll gave a wrong answer. |
 | [Signals](signals.md) | Readiness needs a peer's answer, unknown figures are left out and not shown as zero, and timing a query costs about 70 ns. |
+| [What an operator sees](operators-view.md) | Reports carry a tally of calls, so the map names a frozen server in 1 to 2 s. A request id costs a gateway's call about 0.2 µs, and `status` gives memory and disk by layer. |
 
 ## Checking and measuring
 

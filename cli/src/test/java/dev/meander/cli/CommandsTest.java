@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -191,6 +192,17 @@ class CommandsTest {
                     .ok();
             assertThat(in("owned", "get", "a", "--json").ok().out()).contains(fields);
         }
+    }
+
+    @Test
+    @Timeout(120)
+    void theStatusGivesSpaceByServerAndByLayer() {
+        in("bulky", "put", "a", 1, 2, "v".repeat(500_000)).ok();
+        String out;
+        do {
+            out = meander("status", "--space", "--cluster", cluster.dir()).ok().out();
+        } while (!out.contains("bulky"));
+        assertThat(out).containsPattern("\nn1( +[\\d,.]+){7}\n").containsPattern("\nbulky +0\\.[5-9] ");
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.meander.server.base.CallMonitor;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.Report;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteReply;
 import dev.meander.wire.WriteRequest;
@@ -88,6 +89,11 @@ class CallMetricsTest {
         assertThat(lines.getFirst())
                 .contains("\"layers\":[\"bikes\"],\"items\":3")
                 .doesNotContain("secret");
+        Report.Builder report = Report.newBuilder();
+        monitor.addTally(report);
+        assertThat(report.getCalls().getRefusedList())
+                .map(each -> each.getCaller() + " " + each.getHost() + " " + each.getCause() + " " + each.getCount())
+                .containsExactlyInAnyOrder("read 10.0.0.9 invalid 1", "read 10.0.0.9 disk_full 2");
     }
 
     private String scrape() {
