@@ -331,3 +331,76 @@ Written before the runs.
 At most 2,048 cores can be had, and the 400 used 1,600. So each of the 1,000 gets 1.5 cores in place of 2.5, and the load rises in held steps, since the machines may give before the peak.
 
 **On 96 servers with four load machines,** asked after the run on 1,000: does a client that fills its own network now keep its goodput and recover? That mend has been seen only in the simulator, and one machine's loopback cannot be filled.
+
+**On 400 servers again,** with the release's code: do the mends of the cold client, of calls beside a dead zone and of the write window hold at the brief's size? The 96 had too few links and ranges to show the cold client at all.
+
+### 0.6.0 and the new code on the same 96
+
+48 machines of five cores held 48 million items in 9,100 ranges, and 48 of three cores sent the peak. The new build is 30bf7da5. 0.6.0 had 40 s of rising load first, and the new build none. Each is one run, and no checked answer was wrong. The hosts took 13 to 17% in calm.
+
+| | 0.6.0 | 30bf7da5 |
+|---|---|---|
+| The import, s | 123 | 121, 106 |
+| Failed in a cold start into the peak | Not run | 0 |
+| Calm: query p50 / p99; write p50 / p99, ms | 6.1 / 71; 48 / 299 | 5.2 / 72; 46 / 389 |
+| Calm: cores of a server; µs of the client for a call | 0.63; 225 | **0.75**; 207 |
+| Failed as a zone is cut off for 30 s | 1,475 | 0 |
+| As a zone restarts | 4,904 | 146 |
+| Of the calls due from 2 s before a pause of all for 8 s to 5 s after it | 400,283 | 67,626 |
+| Later than that | 60 | 0 |
+
+**So our fear was wrong.** The new code is better through each fault, and imports as quickly. What was worse on the 400 came from their hosts, their size or their network. A server's CPU is a fifth higher in the first minute, and the same during the cut (0.58 cores each). That fits a compiler that had less time, but we did not profile it.
+
+The 146 were calls that gave up early though two replicas lived. [Such calls now use their timeout](short-handed-ranges.md).
+
+### 24 full servers again
+
+The same build, with 15 million copies each. The hosts took 7 to 12%, against 27% in the first run, so not all of the gain is the code's.
+
+| | e9ec4f1c | 30bf7da5 |
+|---|---|---|
+| The import, s | 329 | 224 |
+| A restart of all at the peak: seconds with failed calls; failed | 55; 420,847 | 18; 88,463 |
+| Servers are ready, at the median, s | 43 to 53 | 15 |
+| A machine is lost: its replicas are whole after, s | 190 | 60 to 70, of which 30 are `repair.after-ms` |
+
+All failures of the restart's second half were writes, mostly refused with 5 s left because their home was still loading.
+
+### 1,005 servers
+
+Five servers shared each of 201 machines of eight cores, and 55 such machines sent the load. That shape stays under the 256 machines above which links are set up on demand. The build is 6e2f3a0b. It cost 428 core-hours.
+
+They formed a cluster in under half a minute, laid out 19,400 ranges in 30 s, and took 100 million items in 151 s in all. No server logged an error, and none of 218,289 checked answers was wrong.
+
+| Offered a second | Share of the peak | Succeeded | Query p50 / write p50, ms | Server µs an operation | Among 24 |
+|---|---|---|---|---|---|
+| 238,700, from cold | A quarter | 237,300 | 7.5 / 43 | 1,510 | 1,250 |
+| 477,400 | Half | 453,200 | 83 / 116 | 1,230 | 970 |
+| 716,000 | Three quarters | 530,400 | 1,655 / 514 | | 800 |
+| 954,750 | All | 528,100 | Time-outs / 721 | | 640 |
+| 477,400 again | Half | 428,700 | 573 / 375 | | |
+| The same, as a zone restarts | Half | 418,700 | 647 / 504 | | |
+
+- **The load machines' network gave at half of the peak.** Each machine's tunnel is one thread, and was at 27,000 packets and 175 MB a second, with 3.2 packets a call. 24 of the 55 failed no call then. We had measured 55,000 to 75,000 packets between a few machines, and hoped for too much: among 200 peers it shares nothing. The servers used 41% of their machines at most.
+- **The control range's leader has room.** Its loop ran for 0.23 to 0.26 cores at every load, and it kept its lead through the zone's restart.
+- **An operation costs 1.21 and 1.27 times what it does among 24** at the same rates, in the same seconds after a cold start. The 24 had fifty times the data each, and more cores. The target of 1.2 at the peak is not shown.
+- **A client with a full network makes it worse.** It took sound servers for silent, had 110,000 links relayed, and the servers sent about twice the bytes that the answers needed. Goodput held, but the clients did not recover when the load fell back to a rate that they could barely carry.
+
+The peak's load on 1,000 servers needs about 200 load machines, which do not fit beside them in 2,048 cores.
+
+### A client's own network
+
+96 servers, and four load machines that each went from 6,000 calls a second to 25,000 for 24 s and back. The mend [narrows a client's windows](peak-in-the-simulator.md) when its own network is full.
+
+| | Before (6e2f3a0b) | After (521e6698), twice |
+|---|---|---|
+| Goodput of all four in the overload | 61,200 | 66,200; 66,100 |
+| Failed from 5 s afterwards | 27,545 | 18,709; 5,283 |
+| The host's share of the worst machine | 68% | 49%; not recorded |
+
+**That proves no gain.** In every run three machines kept about 17,000 a second each, and failed nothing from 4 s afterwards. The fourth had lost half its time to its host. It fell to a third or a half of what it had carried before, and failed calls for 15 to 25 s afterwards, with either build.
+
+### Our mistakes, again
+
+- The first load on the 96 missed its start, as one had two runs earlier, because copying the scripts took the 25 s that we had allowed. We had wiped the data before we looked. That cost 45 core-hours.
+- We ran a new client against servers of a build that was 15 minutes older, and every call failed. A flat frame had gained a field between the two. Only releases can be mixed.
