@@ -649,3 +649,205 @@ The build is 8855c593. Each server has a machine of three cores, of which the ho
 | All restart: failed calls; for how long after the start | 807,065; 70 s | 766,385; **78 s** | 10 s: **missed** |
 
 On machines this small, 0.5.0 is better than 0.4.0 only at the stadium and on the disk. [The journal](full-size-run.md#the-last-24-machines) says what is known of the causes.
+
+## Last measured on 0.5.0
+
+The machine ran nothing else, and 0.4.0 and 0.5.0 took turns. [Performance](../docs/performance.md#the-main-job) has the scenes.
+
+### Dense
+
+The build is 6951aa36. In the third run of 0.4.0, 843 s were withheld, and in the others under 6.
+
+| | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|
+| The import, s | 144, 139, 141 | 119, 133, 116 | |
+| Calm: failed calls | 0, 0, 0 | 0, 0, 0 | None: met |
+| Query p50, ms | 1.09, 0.76, 2.78 | 0.40, 0.42, 0.39 | |
+| Query p99, ms | 15.7, 12.0, 25.3 | 1.63, 1.70, 1.57 | 3: met |
+| Write p99, ms | 82, 68, 177 | 14.0, 15.2, 14.2 | 15: met in two |
+| Write p99.9, ms | 196, 180, 307 | 19, 22, 19 | 50: met |
+| Server µs | 1,167, 909, 1,143 | 573, 607, 560 | 1.2 times the thin scene's: met |
+| Client µs | 145, 140, 157 | **165, 170, 159** | |
+| The largest folder, GB | 11.2, 13.2, 12.4 | 5.3, 5.4, 5.3 | 8: met |
+| The largest process, GB | 6.6, 6.4, 7.0 | **7.6, 8.1, 8.5** | |
+| With the stadium's crowd: failed calls | 23,403, 6,235, 968,890 | 0, 0, 0 | None: met |
+| Query p99, ms | 208, 26, T | 2.7, 2.9, 2.8 | 1.2 times calm: **missed** |
+| The same at the stadium | 954, 34, T | 4.3, 4.5, 4.5 | Twice calm: **missed** |
+| Write p99, ms | T, 403, T | 57, 109, 61 | |
+| Replicas moved; of those, in the last 20 s | 87, 48, 94; 21, 0, 42 | 3, 3, 3; none | None late: met |
+| All are killed and started: seconds with failed calls | 39, 47, 41 | 19, 21, 18 | 10: **missed** |
+| Failed calls | 120,867, 145,513, 126,617 | 64,357, 72,654, 54,049 | |
+
+These runs were under ZGC, which takes the whole heap that it is given. With the default heap of a machine of 8 GB, the same data takes [6.3 GB in all](full-size-memory.md).
+
+### Import, and the other doors
+
+`bench/measure doors`, with three servers and 4 million rows of CSV. An import of 0.5.0 returns once its ranges are in memory, which that of 0.4.0 did not wait for.
+
+| | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|
+| Import, thousands of rows a second | 207, 229, 259 | 370, 365, 381 | 1,000: **missed** |
+| The same file again | 211, 231, 233 | 268, 263, 262 | |
+| `meander get` from a checkout, s | 0.82, 0.84, 0.77 | 0.64, 0.62, 0.69 | 0.3: **missed** |
+| Export of a layer of 840 items, s | 6.6, 6.3, 6.0 | 0.87, 0.89, 1.0 | |
+| A Redis pipeline of 1,000 commands that alternate `GEOADD` and `GEOPOS`, s | 1.73, 1.64, 1.33 | **1.89, 1.99, 2.27** | |
+| An HTTP search with about 110 results: the servers' µs, without the gateway's | 123, 123, 120 | 132, 119, 131 | 80: **missed** |
+
+Each server's loop takes [1.8 µs for a row](bulk-inserts.md) of an import. On three busy cores, importing a file again took a fifth longer than on 0.4.0, in single runs. The pipeline runs one command at a time, with [the same messages and syncs](lone-write.md) as in 0.4.0. ZGC explains about 5% of its time, and the rest of the gap is not explained.
+
+### Data that is larger than memory
+
+With ground of eight times the memory, a search or a move takes the same CPU as on 0.4.0, and 2 to 23% more just after a load. Those are [three short runs each](cold-ground.md) of `bench/measure cold`, on a busy machine.
+
+### The feed, watches and fences
+
+| | Figure | Target |
+|---|---|---|
+| `bench/measure feed`, beside the mix at 108,000 a second: from a write's acknowledgement to its change, p99 | 24, 24, 26 ms | 20: **missed** |
+| One consumer's rate beside that mix | 218,000, 209,000, 195,000 a second | 500,000: **missed** |
+| Server µs with nothing recorded; with layers recorded and no consumer | 122, 122, 120; 119, 118, 117 | 5% more at most: met |
+| `bench watch`: 10,000 watches on one gateway, beside the mix at 108,000 a second (a) | Event p99 of 12, 13, 11 ms, none missed | 10,000, and 20 ms: met |
+| `bench watch --fences`: a million fences (a) | 68,000, 59,000, 69,000 moves a second, none missed. Event p99 of 1.2, 1.0, 0.9 s. | 80,000: **missed** |
+
+(a) Of 9f5f40d0, with 3, **261** and 10 s withheld. Beside the watches, the mix's write p50 was **43, 67 and 46 ms**, against 11 to 21 in that build's other runs.
+
+The journal has more on [the feed](change-feed.md#figures) and on [watches](watches.md#figures). It also has the figures of [tiles](counts-by-cell.md#figures).
+
+## On the way to 0.7.0
+
+### Busy at 58ee420b
+
+The build is 58ee420b, after `meander prepare`, in turns with 0.6.0.
+
+| | 0.6.0 | 0.7.0 | Target |
+|---|---|---|---|
+| Withheld, s | 12, 1, 2 | 10, 2, 3 | |
+| At 108,000: failed calls | 0, 0, 0 | 0, 0, 0 | |
+| Query p50, ms | 0.63, 0.51, 0.53 | 0.42, 0.39, 0.42 | 0.3: **missed** |
+| Query p99, ms | 3.3, 2.1, 2.7 | 2.1, 2.4, 2.0 | 1.5: **missed** |
+| Write p50, ms | 18, 11, 29 | 7.1, **18**, 24 | 3: **missed** |
+| Write p99, ms | 49, 39, 113 | 31, **137**, 56 | 10: **missed** |
+| Server µs | 126, 116, 111 | 106, 96, 95 | |
+| Client µs | 62, 63, 61 | 63, 61, 61 | |
+| At 260,000: failed calls | 312,690, 43,381, 205,306 | 0, 0, 0 | |
+| Query p99, ms | T, T, T | 6.8, 7.0, 7.6 | 10 at 400,000: **missed** |
+| Write p50, ms | 186, 108, 151 | 24, 27, 30 | |
+| Server µs | 69, 64, 67 | 56, 57, 57 | 38: **missed** |
+| Client µs | 36, 36, 37 | 32, 32, 33 | 22: **missed** |
+
+The highest rate with a query p99 within 10 ms is over 260,000 a second, and was not searched for. Below saturation, servers and clients [wake more threads](read-latency.md#the-price) so that calls wait less, and so use more CPU for each.
+[The journal](where-the-time-goes.md#the-busy-scene-again) says where the time goes.
+
+### Thin and the stadium at c0a7dd29
+
+The build is c0a7dd29, on the way to 0.7.0. Each column is one run, with 10 s withheld, and was not taken in turns with an earlier release. The stadium followed the thin scene on the same servers, and its figures cover all 90 s, the crowd's arrival included.
+Its planner was a [trial](crowds-that-stay.md#a-second-try) that spreads a crowd later than the product's does. In a shorter run the product's moved 15 replicas, 8 of them late, and asked 9 servers.
+
+| | Thin | Target | Stadium | Target |
+|---|---|---|---|---|
+| Failed calls | 0 | | 0 | None: met |
+| Query p50, ms | 0.44 | | 0.50 | |
+| Query p99, ms | 2.8 | 2.5: **missed** | 4.5; at the stadium 8.5 | 1.5 times the thin scene's: **missed** |
+| Write p50, ms | 5.6 | 3: **missed** | 40 | 8: **missed** |
+| Write p99; p99.9, ms | 17; 23 | | 237; 469 | 30: **missed** |
+| Server µs | 682 | 350: **missed** | 374 | |
+| Client µs | 124 | | 64 | |
+| Servers that a search of 1 km asks, with witnesses: mean; p99 | 2.5; 5 | | 2.6; 7 | 4: **missed** |
+| Replicas moved; of those, in the last 20 s | | | 18; 2 | None late: **missed** |
+
+The 24 servers share one disk, on which a sync takes 0.8 ms, and 1.3 at the stadium. Six servers of three cores, with the thin scene's load each, take 4 ms for a write. [The journal](a-writes-timeline.md) says where a write waits.
+
+### Overload before the cache
+
+There are 48 clients, and each figure is one run on an idle machine. *Failing* lasts until the last second in which over 1% of the calls that were due failed, and + means that the watching ended first. No checked answer was wrong, and no server ended.
+
+```sh
+ZONE_CORES='0 1 2' LOAD_CORES=3-10 SHARDS=2 CLIENTS=24 CAPACITY=32000 WARM=45 AFTER=6 bench/measure overload few peak load:1.5 load:3 load:5
+ZONE_CORES='0-3 4-7 8-11' LOAD_CORES=12-31 SHARDS=6 CLIENTS=8 CAPACITY=70000 WARM=80 AFTER=9 bench/measure overload many load:1.5 load:3 calm zone
+```
+
+| Servers | Offered a second | Queries + writes that succeed | p99 of the answered queries, ms | Failing afterwards, s |
+|---|---|---|---|---|
+| Target | | 0.9 of the peak | 100 | 2 |
+| 3 of one core, whose peak is 19,500 + 5,200 | 48,000 | 25,700 + 10,100 | **651** | 1 |
+| | 96,000 | 23,100 + 16,500 | **133** | 1 |
+| | 160,000 | 26,200 + 18,400 | **156** | 1 |
+| The same, with clients of 0.6.0 | 37,500 | **8,400** + 7,900 | | 2 |
+| | 100,000 | **9,600** + 21,000 | | 2 |
+| 24 of half a core, whose peak was not measured | 105,000 | 57,000 + 15,200 | **358** | 1 |
+| | 210,000 | 58,700 + 17,900 | **420** | 2 |
+
+At 35,000 a second, the 24 failed **12,374 calls** in the 15 s for which a zone was dead, and 19 as it returned. The target is none.
+The build is that of 7775044c6 but for small mends, before servers had [a cache](../docs/cli.md#start-up). The clients of 0.6.0 met a later one. [A later run of the 24](what-the-windows-leave.md#a-shorter-wait-for-reads-lost), with the cache and a client that was not kept, was far worse. Which of the two caused that is not known.
+
+Pauses and restarts were last run with f3b53540. After a pause of all for 8 s, the three failed calls for 1 s, at 17,500 a second. The 24 were offered 52,000, which was over nine tenths of what they could carry then. They failed calls for **13+ s** after the pause, and for **39+ s** after a restart of all.
+In the dense scene, with its calm cut to 20 s and without the stadium, the same build failed calls in 14 seconds after a restart of all, 57,876 in all. The servers were ready after 16 s.
+
+Servers have since been given [a cache](../docs/cli.md#start-up), and the restarts have not been run again in full. Smaller restarts of all under load, with no wrong answer:
+
+| Servers | Calls a second | Failed calls: without the cache, under ZGC; now | Ready, s: likewise | Runs |
+|---|---|---|---|---|
+| 3 on two cores, with 600,000 items | 10,000 | 425,000 and 398,000; 252,000 and 237,000 | 38 and 29; 21 and 18 | [Side by side](cold-code.md#what-each-part-gains), with over 70 s withheld |
+| 3 of one core, with 4 million items | 2,000 | 16,000; 4,000 to 13,000 | 15; 13 to 16 | [One and three](starting-under-load.md#on-real-processes), on a busy machine |
+
+### The rounds of shapes, routes and lookups
+
+#### Shapes
+
+`meander bench zones --rounds 6`: the [lookup](../docs/shapes.md#lookups) of a point among 100,000 zones, 2.8 of which contain it on average. The build is shortly before 0.7.0, and PostGIS is 3.3.2 on PostgreSQL 15.
+The servers had four cores and the client four, while the machine's other cores were busy. These are the median and the range of one run's rounds, in µs.
+
+| | Meander | PostGIS | Target |
+|---|---|---|---|
+| Servers, pipelined | 19 (17 to 25) | 60 (52 to 69) | A fifth: **missed** |
+| Servers, one call at a time | 34 (29 to 38) | 96 (89 to 100) | |
+| Client, pipelined | **18** (16 to 21) | 4 (3 to 5) | |
+| Client, one call at a time | **51** (46 to 55) | 35 (32 to 36) | |
+
+Loading took 19 s, against 11. [The journal](shapes.md#at-size) has a million shapes, and an outline of 32,000 vertices.
+
+#### Order and routes
+
+`meander bench ranks --rounds 4`: [the best by a field and the items along a route](../docs/searches.md#the-best-by-a-field), among a million shops. The builds and cores are as for shapes. These are the median and the range of one run's rounds, in µs of CPU a call.
+
+| | Meander's servers | PostGIS | Meander's client | PostGIS's client |
+|---|---|---|---|---|
+| The best 20 within 2 km | 101 (96 to 117) | 3,960 (3,670 to 4,730) | 70 (65 to 73) | 112 (95 to 198) |
+| All within 100 m of a 10 km route, about 3,750 | 2,110 (1,980 to 3,080) | 42,000 (38,800 to 44,500) | 2,590 (2,540 to 2,680) | 3,160 (2,910 to 3,660) |
+| The first 20 of those | 179 (158 to 199) | 29,000 (25,800 to 32,300) | 122 (109 to 144) | 343 (273 to 419) |
+
+The target was a fifth of PostGIS's CPU. [The journal](order-and-routes.md#cost) has the queries that were tried for it.
+
+#### Lookups by field
+
+`meander bench lookups --rounds 3 --duration 4`: the [lookup](../docs/lookups.md) of one user's five bikes among a million, on three servers. The build is shortly before 0.7.0. Servers and client shared eight cores, while the machine's other cores were busy.
+These are the median and the range of one run's rounds, in µs of CPU. No bike had moved since it was indexed; those that have take a request to their homes too.
+
+| | Servers | Client |
+|---|---|---|
+| Lookup | 184 (174 to 187) | 187 (182 to 193) |
+| A search of the whole world with the same condition | 13,800 (13,000 to 14,700) | 6,870 (6,700 to 7,700) |
+| PostgreSQL 15 with a B-tree | **43** (38 to 44) | **14** (13 to 15) |
+
+A move took the servers 94 µs (87 to 100), and a put that changes the value 268 (257 to 317). Building the index took 6.7 to 9.3 s, against PostgreSQL's 0.8. [The journal](lookups.md#what-the-first-reader-cost) has more.
+
+### The ceilings against Valkey and PostGIS
+
+The servers have 12 cores and 2 million items. A [ceiling](../docs/bench.md#the-peak-mix) is the highest rate at which no call fails and query p99 is within 10 ms, in the better of two tries.
+
+| | Meander | Valkey | Target |
+|---|---|---|---|
+| Ceiling, operations a second | 173,000 | 56,000 | 7 times Valkey's: **missed**, at 3.1 |
+| Query p99 there, in each try, ms | 11.5, 8.7 | 11.6, 8.6 | |
+| At half of the ceiling, ms | **19.8** | 4.1 | |
+
+Meander's p99 stays close to the limit from 128,000 a second on, so its ceiling is uncertain by a quarter. This run's count of wrong answers was not recorded.
+
+PostGIS 3.3.2 ran apart, in a smaller setting, while the machine's other cores were busy: five cores for the servers and three for the load, with `--peers postgis --items 1000000 --duration 2 --shards 5`. No answer was wrong.
+
+| | Meander | PostGIS | Target |
+|---|---|---|---|
+| Ceiling, operations a second | 36,000 | 10,400 | 14 times PostGIS's: **missed**, at 3.5 |
+| Server µs there | 98 | 419 | |
+| At half of the ceiling: query p50 / p99, ms | 0.37 / 2.4 | 0.64 / 5.9 | |
+| Write p50 / p99, ms | 3.5 / 11 | 3.6 / 12 | |

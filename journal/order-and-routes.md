@@ -27,7 +27,7 @@ The property test against S2 found one fault. Near the antipode of an edge of un
 
 ## Cost
 
-The [figures](../docs/performance.md#order-and-routes) are for the last build. Two changes followed the first profile. Each acts on another trial, but the first run had a profiler attached, and other changes came between the two, so the gains are rough.
+The [figures](../docs/performance.md#shapes-routes-and-lookups) are for the last build. Two changes followed the first profile. Each acts on another trial, but the first run had a profiler attached, and other changes came between the two, so the gains are rough.
 
 | Change | Trial | Before, µs | After |
 |---|---|---|---|

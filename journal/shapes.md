@@ -37,7 +37,7 @@ A gateway's patch of position, value, time to live and geometry at once overran 
 
 ## The cost of a lookup
 
-The aim was a fifth of PostGIS's server CPU. **It was missed: a lookup takes [about a third](../docs/performance.md#shapes).**
+The aim was a fifth of PostGIS's server CPU. **It was missed: a lookup takes [about a third](../docs/performance.md#shapes-routes-and-lookups).**
 
 The first table of cells was a `HashMap` of lists. Pipelined lookups took 26 to 28 µs, of which 41% was that table and the test of the edges, mostly waiting for memory. Open addressing, and an entry for each cell that holds all
 that a test reads, brought that to 18 to 24 µs and 28%. Both runs had a profiler attached. The kernel's sends, receives and waits are now 46%, so the rest of the way lies in fewer packets.
