@@ -36,7 +36,7 @@ The client can tell these cases apart. A range is **short-handed** if a majority
 | After 32 s of one outage, calls fail at once again | Two replicas that answer may be waiting for the operator. Calls that each wait 10 s would then fill `maxReads`. |
 | A read pays for each try after a crowd's refusal, from the budget for hedges | A true crowd beside a dead server would otherwise ask a hundred times for each search |
 | A write stops with a fifth of its time left | Its last attempt must be answered, or it ends in doubt |
-| None of it holds while the client sheds an overload, nor for a full disk, a restore or a recovery | Waiting cures none of these |
+| None of it holds while the client sheds an overload, nor for a full disk, a restore, a recovery or a grant's limit | Waiting cures none of these. We first forgot the limit, which `GrantsTest` met on servers that had just restarted. |
 
 It ends one known issue: no call fails now as [a server's packets begin to come seconds late](bugs/a-late-server-kept-its-leads.md).
 

@@ -89,11 +89,12 @@ class ShortHandedTest {
         assertThat(timeToFail(put(), ErrorCode.valueOf(code.name()))).isLessThan(TIMEOUT);
     }
 
-    @Test
-    void aRefusalThatNeedsTheOperatorIsNotOutwaited() {
-        refuseWrites(Code.UNAVAILABLE, "disk_full", TIMEOUT);
+    @ParameterizedTest
+    @CsvSource({"UNAVAILABLE, disk_full", "OVERLOADED, grant_limit", "OVERLOADED, writes_keys_full"})
+    void aRefusalThatNoLateServerExplainsIsNotOutwaited(Code code, String cause) {
+        refuseWrites(code, cause, TIMEOUT);
 
-        assertThat(timeToFail(put(), ErrorCode.UNAVAILABLE)).isLessThan(1000 * MS);
+        assertThat(timeToFail(put(), ErrorCode.valueOf(code.name()))).isLessThan(1000 * MS);
     }
 
     @Test

@@ -22,6 +22,7 @@ import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ public final class Writer implements Lanes.Owner {
 
     /** A home may take about an election's time to refuse a write for its ground, since it asks every replica. */
     private static final long REFUSAL_NANOS = 1_000_000_000;
+
+    /** The causes of refusals that a late server can bring about. Others, such as a grant's limit, hold whoever is away. */
+    private static final Set<String> BACKLOGS =
+            Set.of("writes_home_behind", "writes_ground_behind", "range_overloaded");
 
     private final Cluster cluster;
     private final ClientOptions options;
@@ -240,8 +245,9 @@ public final class Writer implements Lanes.Owner {
     }
 
     /** Whether a failure explains that the write's home or ground is behind. */
-    private boolean outwaitsBacklog(PendingWrite pending, long now) {
-        return lanes.hasTimeToRetry(pending, now)
+    private boolean outwaitsBacklog(PendingWrite pending, Failure failure, long now) {
+        return BACKLOGS.contains(failure.getCause())
+                && lanes.hasTimeToRetry(pending, now)
                 && Stream.of(cluster.map.route(pending.homeKey()), groundOf(pending.write))
                         .anyMatch(route -> route != null && cluster.isShortHanded(route));
     }
@@ -402,7 +408,7 @@ public final class Writer implements Lanes.Owner {
                     pending.refusedBy = peer;
                     if (pending.caller.isBulk()) {
                         resend(pending);
-                    } else if (outwaitsBacklog(pending, cluster.loop.nanos())) {
+                    } else if (outwaitsBacklog(pending, failure, cluster.loop.nanos())) {
                         pause(pending);
                         resend(pending);
                     } else {
