@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -233,6 +234,30 @@ class ColdStartScenarioTest {
 
         assertThat(results).allSatisfy(result -> assertThat(result.hits()).hasSize(1));
         assertThat(inVain).hasSizeLessThan(30);
+    }
+
+    @Test
+    void aSearchThatWaitsForAWholeRangeChoosesNoBlocks() {
+        Stage stage = restartedWithGroundAt(PLACES, 1);
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 5 * SECONDS);
+        // So the client asks for ground that has not been loaded, as one of 0.6.0 does.
+        stage.cluster.network.setCensor(
+                message -> message.hasPeer() ? message : message.toBuilder().clearWarmth().build());
+        stage.world.runFor(3 * SECONDS);
+        LongSupplier measured = () -> stage.cluster.machines.stream()
+                .mapToLong(machine -> machine.drive.spansMeasured)
+                .sum();
+        long before = measured.getAsLong();
+
+        List<Result> results = new ArrayList<>();
+        PLACES.forEach(
+                place -> stage.client.read(Question.search(new Area.Circle(place, 1)), Pace.EAGER, results::add));
+        stage.world.runFor(100 * MILLIS);
+
+        assertThat(stage.cluster.total("queries_waited")).isPositive();
+        assertThat(measured.getAsLong()).isEqualTo(before);
+        stage.cluster.await("the answers", 30, () -> results.size() == PLACES.size());
+        assertThat(results).allSatisfy(result -> assertThat(result.hits()).hasSize(1));
     }
 
     private static Stage withGroundAt(List<Point> places, long seed) {

@@ -93,6 +93,12 @@ final class LeasedGround implements Ground {
     /** Asks for about so many bytes of what the search lacked. */
     void wantAbsent(boolean nearestFirst, long bytes) {
         Stop at = requireNonNull(stop);
+        if (replicas.loadsAllWhole()) {
+            // Choosing blocks that will not be read takes a hundred times as long as the search.
+            Key first = at.absent.start();
+            ranges.want(requireNonNull(replicas.owning(first)), Span.of(first));
+            return;
+        }
         // A further round means that the first brought nothing: what it read ahead has pushed out what it needed.
         if (ranges.rounds() == 0) {
             int mostRanges = ranges.held().size() + MAX_RANGES_AHEAD;

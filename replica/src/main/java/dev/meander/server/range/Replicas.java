@@ -387,6 +387,11 @@ public final class Replicas {
         return residency.loadsWholeForSearch(replica);
     }
 
+    /** See {@link Residency#loadsAllWhole}. */
+    public boolean loadsAllWhole() {
+        return residency.loadsAllWhole();
+    }
+
     /** See {@link Residency#unloaded}. */
     public int unloaded() {
         return residency.unloaded();

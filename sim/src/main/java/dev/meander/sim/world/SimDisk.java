@@ -33,6 +33,10 @@ public final class SimDisk implements Disk {
 
         /** Of all the rows that have been staged on it. */
         public long stagedBytes;
+
+        /** How often its index has been asked for the size of a span, which on a real disk takes a search in every run. */
+        public long spansMeasured;
+
         /** Added to the time that each checkpoint takes. */
         public long checkpointNanos;
         /** How many rows make a block. */
@@ -283,6 +287,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public long bytesIn(Span span) {
+        drive.spansMeasured++;
         return image.rows(span).entrySet().stream()
                 .mapToLong(row -> row.getKey().name.length + row.getValue().length)
                 .sum();

@@ -85,6 +85,8 @@ public final class Residency implements ReplicaHost.Memory {
     /** Whether every range would fit whole, as of the last tick. Pages are then only a stopgap, and far dearer for each row. */
     private boolean allFit;
 
+    private volatile boolean loadsAllWhole;
+
     public Residency(Services services, ReplicaTable table, Persistence persistence, Disk disk) {
         this.services = services;
         this.table = table;
@@ -202,6 +204,11 @@ public final class Residency implements ReplicaHost.Memory {
         return true;
     }
 
+    /** Whether {@link #loadsWholeForSearch} held of every range at the last tick, as it does during a start. From any thread. */
+    public boolean loadsAllWhole() {
+        return loadsAllWhole;
+    }
+
     private boolean isImportedInto(Replica replica) {
         return importing || imported.containsKey(replica);
     }
@@ -274,6 +281,7 @@ public final class Residency implements ReplicaHost.Memory {
         }
         fill();
         starting &= reads > 0 || !wanted.isEmpty();
+        loadsAllWhole = starting && allFit && !importing && imported.isEmpty();
         leftOnDisk.removeIf(replica -> replica.state().resident());
         readsForImport = leftOnDisk.isEmpty() ? 1 : readsForImport;
         if (allFit && (starting || leftOnDisk.stream().anyMatch(this::isAwaited))) {
