@@ -57,3 +57,21 @@ A read whose replicas were all away looked at them ten times a second, and plann
 That alone made them up to a second late when a range came back, which `OverloadTest` caught. So they are also told when any outage ends.
 
 The 48 clients of 24 paused servers still took 15 cores, against 18 to 19. The rest is mostly in walking all waiting lanes of writes at each flush, and all lines of reads every 5 ms.
+
+## What was left
+
+On 24 machines with 15 million copies each, a restart of all now failed calls that were due in 18 s. Searches ended with the ninth. **Every later failure was a write,** mostly one that the client refused with half of its time left, because its home was still loading.
+That rule is [meant to keep writes from ending in doubt](restarts.md#all-servers-restart). Such a write is still not sent to a loading server, but waits for it to be ready until a fifth of its time is left.
+
+Three servers with 10 million copies and two cores each, and 12 clients at 2,850 calls a second. The variants took turns on one cluster, and no checked answer was wrong.
+
+| | Refused writes | In doubt | Seconds with a failure | The last is ready, s |
+|---|---|---|---|---|
+| Refused at half | 1,606 | 0 | 5 | 10.3 |
+| **Waits to four fifths** | 1,424; 1,533 | 0; 0 | 5; 4 | 10.7; 10.8 |
+| And a window of at least 16 writes for a loading server | 1,733; 1,480 | 6; 16 | 7; 7 | 10.8; 11.0 |
+
+So it gains a second at most here, where we had counted on three. The larger window was a wrong guess: a loading server has no time for more writes, and searches failed for it. The first restart after the import, with the old rule, took 15.5 s and failed 24,390 calls in 15 s.
+
+In such a start's first 14 s, a server's loaders took 5.5 s of processor time, the compilers 3.8, the loop 2.7, the query thread 2.7 and the collector 1.5.
+Three tenths of the query thread's went to choosing blocks for searches that then waited for their whole range. That is now left out.
