@@ -49,8 +49,8 @@ public final class OverloadDetector {
         }
     }
 
-    /** A server is needed though it is still cold. */
-    void neededCold(long now) {
+    /** A server is needed though it is still cold, or is loading the range. */
+    public void neededCold(long now) {
         excusedUntilNanos = now + CATCH_UP_NANOS;
     }
 
