@@ -241,8 +241,8 @@ class ColdStartScenarioTest {
         Stage stage = restartedWithGroundAt(PLACES, 1);
         stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 5 * SECONDS);
         // So the client asks for ground that has not been loaded, as one of 0.6.0 does.
-        stage.cluster.network.setCensor(
-                message -> message.hasPeer() ? message : message.toBuilder().clearWarmth().build());
+        stage.cluster.network.setCensor(message ->
+                message.hasPeer() ? message : message.toBuilder().clearWarmth().build());
         stage.world.runFor(3 * SECONDS);
         LongSupplier measured = () -> stage.cluster.machines.stream()
                 .mapToLong(machine -> machine.drive.spansMeasured)
@@ -349,8 +349,10 @@ class ColdStartScenarioTest {
             stage.client.write(List.of(Edit.put(name, PLACE)), outcomes::addAll);
             stage.world.runFor(70 * MILLIS);
         }
-        stage.cluster.await("the outcomes", 11, () -> outcomes.size() == 40);
+        // A write that has been refused is tried again only in the first half of its time.
+        stage.world.runFor(7 * SECONDS);
 
+        assertThat(outcomes).hasSize(40);
         assertThat(loading.node().isLoading()).isTrue();
         assertThat(outcomes)
                 .allSatisfy(outcome ->

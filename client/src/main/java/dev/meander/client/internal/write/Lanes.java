@@ -35,7 +35,6 @@ final class Lanes {
     private static final Failure SHED =
             Wire.failure(Failure.Code.OVERLOADED, "the servers are given more writes than they can save");
 
-    private static final int TIMEOUTS_PER_LAST_TRY = 5;
     private static final int LOOKS_PER_TIMEOUT = 50;
 
     private static final int WAIT_PER_TIME_LEFT = 4;
@@ -282,7 +281,7 @@ final class Lanes {
 
     /** Sent now, the write would most likely end in doubt, and hold up those that have the time. A server that has loaded needs less. */
     private void awaitLoading(PendingWrite pending, Route route, Peer peer, long now) {
-        if (pending.deadlineNanos - now > timeoutNanos / TIMEOUTS_PER_LAST_TRY) {
+        if (hasTimeToRetry(pending, now)) {
             cluster.peers.followLoading(peer, now);
             pending.pausedUntilNanos = now + timeoutNanos / LOOKS_PER_TIMEOUT;
             owner.delay(pending);
