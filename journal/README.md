@@ -115,7 +115,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Flat frames](flat-frames.md) | The usual search has a short path at both ends. Query threads save 9 µs an operation, and the client nothing, since half of its time is the kernel. A Redis pipeline that alternates is ten times as fast. |
 | [Gathering reads into batches](gathering-reads.md) | It saves two fifths of the reads' CPU at a middling load, doubles their latency, and adds little capacity. Reverted. The bound is memory and TCP, not system calls. |
 | [Every kind of search through every door](every-door.md) | Polygons were the worst gap, and cost half as much now. A gateway gives grants turns. Why Valkey hung. |
-| [The read path against its model](read-path.md) | On the same cores the model's query threads take as long as ours, and 10 µs of the gap outside the kernel are real. BBR's pacing cost an eighth. Fetching ahead lost again. |
+| [The read path against its model](read-path.md) | On the same cores the model's query threads take as long as ours, and 10 µs of the gap outside the kernel are real. BBR's pacing cost an eighth. Fetching ahead lost again. What is still slower than in 0.6.0, and what stands between us and the targets. |
 | [A client's packets among 400 servers](packets-among-many-servers.md) | One thread and a liking for links that owe an acknowledgement: 2.5 to 2.9 packets a search, not 3.4 to 3.6. Fewer would need a third trip for every search. |
 | [A query's latency](read-latency.md) | Reads spread over a client's threads and replies leave early: the median falls fourfold, for more CPU while cores are idle. |
 | [Many reads](many-reads.md) | Batches of reads, and pages of a layer. |

@@ -115,3 +115,58 @@ The text already comes straight from the rows. Its three doubles are a tenth of 
 |---|---|---|---|
 | A coordinate of up to eight decimals, in one step | 19.5, 19.7 | 9.6, 9.4 | Kept. Other doubles take 0.5 ns more. |
 | A plain value of 125 bytes, tested and copied in one loop | 28, 29 | 34, 33 | Reverted |
+
+## Against 0.6.0 again
+
+Lookups, orders, routes and shapes have come since. Two clusters of three servers and a gateway, each with a million items and short ids, took turns on eight cores. A cell is ours over 0.6.0's CPU, as the median of 34 to 143 turns,
+without compilers and disk threads. The middle half of the turns lies within 0.08 of it. The first run is of f740d671 after 40 s of warming, when its servers were still compiling. The second has the changes below, and 110 s.
+
+| | First run: servers | Client or gateway | Second run: servers | Client or gateway |
+|---|---|---|---|---|
+| The nearest 10 | 0.76 | 0.71 | | |
+| A circle of 250 items | 0.78 | 0.77 | | |
+| HTTP, the nearest 110 | 0.86 | 1.04 | 0.78 | 0.94 |
+| 7,000 items without values | **1.33** | 1.03 | 0.99 | 0.65 |
+| 58,000 without values | **1.52** | 0.98 | **1.34** | 0.90 |
+| A get | **1.06** | 0.97 | **1.05** | 0.99 |
+| A get through HTTP | **1.10** | **1.11** | **1.06** | 1.02 |
+
+**The new kinds of search cost the plain one next to nothing.** In a profile of the mix, the tests for outlines, orders and routes are 0.3% of the query threads and 0.3% of the client.
+
+### Large answers
+
+The worst gap had three causes besides the row's 41 bytes against 25.
+
+- **A plain search gave each layer its share of a page's work,** as a page must, so that every layer gets as far. With four layers, one of which has 70% of the items, many of the trial's answers, which have 7,000 on average, did not fit. Each was cut down, dropped, found again,
+  and sent in pages, for which the client must remember each name. A whole answer needs no shares. Now any layer may take all the work, and the search stops at the first sign that it will not fit. We had put that repeated attempt at 4%, and had missed that it need not fail.
+- **The vector code was warmed after 10,000 searches of a thread,** which large searches take minutes to make. It now counts blocks.
+- **The client wrote each name's 16 bytes to a slot at random,** which missed the cache and was a fifth of its time. They now lie in the order in which they came, and a slot has two bytes that say where. Alone, on a busy machine, in three pairs of runs:
+  45 to 63 ns a name against 48 to 68 for 60,000 names, and 69 to 77 against 73 to 91 for 600,000.
+
+OWNGAIN
+
+**Two gaps are left.** The largest answers without values cost the servers a third more, and both ends together 1.5% more. Sending, copying and the checksum are two fifths of the servers' time there, and go by the bytes. A get costs the servers 1.6 to 3 µs more. The gate's queue has
+2% of a get, since its two requests each pass the gate once unparsed and once as a read. The rest is spread over the confirmation of the home's lead. Running such a read at once would change who waits for whom, and was not tried.
+
+## What stands between us and the targets
+
+One profile of 8 s of the peak's mix, at f740d671. Three servers and the client shared eight cores, and were all but saturated at 80,000 a second. The servers took 62 µs an operation and the client 25. **It is not the busy scene,** where they take 57 and 32, so only the shares carry over.
+The servers had not yet found a spare core to warm their vector code on.
+
+| A server's threads | Share | | Its query threads | Share | | The client | Share |
+|---|---|---|---|---|---|---|---|
+| Queries | 45% | | Finding the nearest | 24% | | The kernel | 25% |
+| The loop | 25% | | Finding all in a circle | 9% | | A reply's own array: making, filling, checking | 17% |
+| Helpers, which apply | 12% | | Copying rows | 16% | | The bench itself | 11% |
+| The compiler | 8% | | The kernel | 21% | | Planning and sending a search | 9% |
+| The log and other disk threads | 8% | | Parsing, leases, tallies, the clock | 12% | | Ruling out repeated names | 8% |
+| The collector | 2% | | The rest | 18% | | The rest | 30% |
+
+- **38 µs on the servers needs a third less, and no one part has that.** In the busy scene, query threads have about 37 of the 57 µs. A third of those is the index and a sixth the copy, and both [wait for memory](#what-memory-allows). A fifth is the kernel. Were parsing, leases and tallies
+  free, that would save 4 to 5 µs. The stand-alone model, which keeps no account at all, takes 35 with its writes. So the target needs both of what the model has: searches without any account, and writes at a quarter of today's 20 µs. Or else answers must have fewer bytes.
+- **22 µs in the client is near only when it is saturated,** so that calls share system calls: 22.5 here without the bench's own threads. Of its own work, the array for each reply is the largest piece. It is fresh memory, and so misses the cache whether it is zeroed or
+  copied into first. Reusing arrays needs callers who give their answers back, which is another interface.
+- **An HTTP search of 110 items takes 120 µs here,** 41 in the servers and 79 in the gateway, against an aim of 65. The gateway's text is a quarter of its time, the kernel a fifth, and measuring and sorting 8%. The rest is spread over HTTP, futures and the client, with no method above 3%.
+  The servers and the gateway's kernel alone come to 58 µs, which leaves 7 for all else. So a gateway in a process of its own cannot meet the aim.
+
+We built nothing for the plain search from this profile. No method outside the kernel and the copies has over 3% of a query thread.

@@ -91,3 +91,24 @@ uncompressed. On the standby, an item takes up to 10 bytes more for its version.
 - Running the runbook showed that a mirror whose source is dead never learnt of the promotion, since only a save told it. Every test had promoted beside a living source. It now asks once a second.
 - In the first run of `meander check --standby`, the machine was so short of processor time that the source was unavailable for minutes, and one standby got no whole copy within the check's two minutes. That counted as a violation. No item was wrong. On 8 cores of its own, a run with 12 faults promoted seven standbys, and all held.
 - In one of the two runs on 32 cores, 83,814 calls of the peak's mix failed in the 8 s with the mirror. Query p99 was the timeout, and write p99 0.3 s. The script kept no logs, so I cannot say whether the mirror had a part in it.
+
+## The 83,814 failed calls
+
+We had read that run as queries that waited until their timeout, and suspected leases, the gate or the client's windows after half a minute without reads. **But the bench counts any failed query as the whole timeout.** The figure said only that over 1% had failed.
+And each phase is a new process, so no window had been idle.
+
+The same order of phases, with a mirror, failed no call in four rounds. That was at 55,000 writes and 60,000 calls of the mix a second, with the source on 8 cores. Query p99 was 4 to 11 ms. So we disturbed the mix instead: 45,000 calls a second for 8 s, with
+three servers on five cores, the client on three, and no mirror. Each row is one run.
+
+| In the third second | Failed queries | Failed writes | Query p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| Nothing, after 31 s of writes alone | 0 | 0 | 13 | 24 |
+| All servers stop for 0.3 s | 0 | 0 | 586 | 313 |
+| The client stops for 0.3 s | 0 | 0 | 469 | 307 |
+| Three busy loops join each of the servers' cores, for 3 s | 0 | 0 | 26 | 63 |
+| **The same on the client's cores** | **56,513** | **0** | **"The timeout"** | **206** |
+
+The last row has all the marks of the lost run. Every failure said "this client is given more reads than its threads can start". That is the client shedding what it has no processor for, and it puts writes first. The failures were in the third to seventh seconds, and the last had none.
+
+In the benchmark the client is a JVM of three seconds' age. It shares its cores with the delaying proxy, and the lag is sampled by two new processes ten times a second. That run's writes had been three times as slow before the mix too.
+So a starved client is the likely cause. **It is not proved,** and nothing in the product was changed. The script now prints why calls failed.

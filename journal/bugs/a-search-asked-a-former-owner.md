@@ -14,3 +14,4 @@ With a zone away each range has one witness, so the searches of a burst agree on
 **Wrong guesses.** That the client's map had kept a sliver on n5, that the restarted n5 had given it old routes, and that ranked searches choose their servers in a way of their own. They take the same path as any other.
 
 **Test.** Both of `SharedWitnessTest` fail without the fix. One search names n4, and the other waits 50 ms for it. The records of the two failed runs are gone, so the cause fits them and is not proved from them.
+The old build ran that check four more times, with a log of each witness that a reply took over from outside its own ranges. That happened twice in one run, which still held, so its covering or an earlier owner must have excused them.
