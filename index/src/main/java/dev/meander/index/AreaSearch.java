@@ -107,7 +107,7 @@ final class AreaSearch {
         for (Layer layer : shares ? largestFirst(layers) : layers) {
             byteLimit = hits.bytes() + (long) Math.ceil(share * (enoughBytes - bytesBefore));
             share = 1;
-            workLimit = onlyWhole ? Math.max(MAX_WORK, work() + MIN_WORK_PER_LAYER) : work() + workEach;
+            workLimit = Math.max(onlyWhole ? MAX_WORK : 0, work() + workEach);
             Visit root = visit(layer.root, index.straddles(new Span(start, stop)), false);
             fetch(new Visit[] {root}, 1);
             boolean finished = descend(layer, root);

@@ -324,7 +324,10 @@ class SearcherTest {
         assertThat(left.spans()).noneMatch(span -> area.covering().stream().anyMatch(span::overlaps));
 
         Found whole = searcher.find(Search.of(request, area), world.ranges.ground(asked), area.covering());
-        assertFalse(pages == 1 && whole.pageFull());
+        // Only a page takes a single row that is over its size.
+        boolean isOversized = matches.size() == 1
+                && whole.mostBytes() > Search.of(request, area).pageBytes();
+        assertFalse(pages == 1 && whole.pageFull() && !isOversized);
         if (!whole.pageFull()) {
             assertEquals(matches, itemsOf(whole));
         }
