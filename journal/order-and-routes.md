@@ -73,5 +73,12 @@ Each route has 32,000 vertices and a width of 50 m, and the rows lie within 80 m
 
 Building such a route takes about 50 ms in place of 4, and each page of an answer sends it again. So a server keeps the last large one.
 
+On real processes, a shuttle of 32,000 vertices with noise was searched through a downtown, with two seeds. The answers were the same before and after.
+
+| ms | Before | After |
+|---|---|---|
+| All 1,800 items | 4,427; 3,053 | 544; 168 |
+| The first 20 | 3,120; 2,564 | 119; 70 |
+
 **Spokes gain little,** since a box around a fan is as wide at its hub as at its rim. Nor does anything help at the centre of a ring, where all edges are about as near. For those the server still gives up a ranked search, and both ends still work in slices.
 The two tests of that went to and fro, which no longer reaches it, and now have a ring.

@@ -143,7 +143,16 @@ The worst gap had three causes besides the row's 41 bytes against 25.
 - **The client wrote each name's 16 bytes to a slot at random,** which missed the cache and was a fifth of its time. They now lie in the order in which they came, and a slot has two bytes that say where. Alone, on a busy machine, in three pairs of runs:
   45 to 63 ns a name against 48 to 68 for 60,000 names, and 69 to 77 against 73 to 91 for 600,000.
 
-OWNGAIN
+The two runs above differ in their warming too. So the build with these changes also took turns with f740d671, after 70 s of it:
+
+| After over before | Servers | Client | |
+|---|---|---|---|
+| The nearest 10; a circle of 250 | 0.99; 0.98 | 1.00; 1.00 | No change |
+| 7,000 items without values | **0.82** | **0.62** | Mostly whole answers |
+| 59,000 without values | 1.01 | **0.90** | Most are pages either way, so this is the table of names |
+| 14,000 with values | 0.99 | 0.98 | Their bytes fill the page first |
+
+The earlier warming of the vector code shows in none of these, since the small searches had begun it in both builds. **Its gain was not measured.** The plain loop that it replaces was 9% of the query threads in the first run's profile of the 7,000.
 
 **Two gaps are left.** The largest answers without values cost the servers a third more, and both ends together 1.5% more. Sending, copying and the checksum are two fifths of the servers' time there, and go by the bytes. A get costs the servers 1.6 to 3 µs more. The gate's queue has
 2% of a get, since its two requests each pass the gate once unparsed and once as a read. The rest is spread over the confirmation of the home's lead. Running such a read at once would change who waits for whom, and was not tried.
