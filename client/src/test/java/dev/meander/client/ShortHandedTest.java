@@ -5,6 +5,8 @@ import static dev.meander.wire.Message.BodyCase.QUERY;
 import static dev.meander.wire.Message.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure.Code;
 import dev.meander.wire.Message;
@@ -50,6 +52,21 @@ class ShortHandedTest {
         }
 
         assertThat(timeToFail(client.search(HERE), ErrorCode.UNAVAILABLE)).isLessThan(100 * MS);
+    }
+
+    @Test
+    void waitingSearchesLeaveRoomForThoseOfOtherGround() {
+        Search elsewhere = Search.circle(40, 40, 1);
+        long cell = FakeCluster.keyAt(40, 40).cell();
+        cluster.place(new Span(new Key(cell - (1L << 32), 0), new Key(cell + (1L << 32), 0)), 4);
+        AsyncClient small = cluster.client(options -> options.withMaxReads(500));
+        left.forEach(server -> server.leased = false);
+
+        for (int i = 0; i < 1200; i++) {
+            CompletableFuture<Answer> unused = small.search(HERE);
+            assertThat(cluster.loop.await(small.search(elsewhere)).size()).isZero();
+            cluster.loop.runFor(10 * MS);
+        }
     }
 
     @Test

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of the user's, other than a write. When it ends, so do all the operations that work for it. */
 public final class Scope {
+    private static final int SPARE_PLACES_PART = 8;
+
     /** The calls that are in progress on one thread. */
     public static final class Group {
         /** Until their callers have been told how they ended. */
@@ -103,6 +105,11 @@ public final class Scope {
     /** For a part of this call that may fail by itself. It has the time that this has left, and its maker must end it. */
     public Scope part(Consumer<MeanderException> onPartFailure) {
         return new Scope(cluster, options, group, deadlineNanos, onPartFailure).from(origin);
+    }
+
+    /** Whether the client has hardly any places for reads left. */
+    public boolean arePlacesScarce() {
+        return group.usage.reads.get() > options.maxReads() - options.maxReads() / SPARE_PLACES_PART;
     }
 
     /** Takes one of the client's places for reads, or fails the call. */
