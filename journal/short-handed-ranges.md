@@ -49,12 +49,23 @@ Failed calls. The machine was shared and busy, and each cell is one run. No chec
 | 70% | First | 14,500 | 229 | 9 |
 | 85% | Second | 14,500 | 1,442 | **12,078** |
 | 85% | First; second | 14,500 | Not run | **154,096; 61,360**, with tracing in the client |
+| 80% | First | 12,000 | 28,827 | **34,029**; later, on a busier machine, 39,784 and 88,846 |
 
 **So the rule cures an outage of seconds, and not a lack of capacity.** At 85% the sound servers and the clients were saturated too. Reads waited for seconds for room at the *sound* server, whose windows were full of reads that waited for the held-up one.
 Calls that fail early are a relief then, and the rule took that away. So it is now off while the client sheds. The runs above had that exception only for overloaded writes.
 
 **The first cut is the bad one.** We then switched the rule on and off within one cluster, at 80% and 12,000 calls a second. The first cut, without it, failed 28,827 calls. The next six failed none, two of them without it.
 That design could not compare anything. Either compiled code is thrown away on paths that no failure has taken before, or the held-up server keeps fewer leads afterwards. We did not find out which.
+
+**Stepping aside while a zone is away** was then tried on real processes too, by leaving long silent peers out of the measure for [stragglers](stragglers.md). Two pairs of first cuts ran side by side, at 80%. They failed 32,243 and 67,089 calls with it, and 39,784 and 88,846 without.
+But in the first pair the held-up server was aside for no longer with the change than without, so the gain cannot be put down to it. It was not kept.
+
+## Waiting reads took every place
+
+A run of 1,000 servers, without the rule, overloaded some of its machines. Half of its failed calls at a middling load, and most above that, were refused by the client for `maxReads`.
+We take it that reads of the ranges that were out held those places. `Outages` follows only 256 ranges, so reads of any others wait for their whole timeout. The rule above makes more of them wait.
+
+So once seven eighths of the places are taken, a read gives up if no replica can be asked and it has waited for 3 s. Reads of a range that is being loaded do not. This has run only in `ShortHandedTest`.
 
 ## In the simulator, the starved server's network stays full
 
@@ -82,6 +93,7 @@ Two changes that each look good and together gain nothing are chance, so none wa
 
 - **Patience for every range whose majority answers.** One line does that, and no search of `SlowSplitScenarioTest` fails then. It would hide that bug, and make calls wait out their timeouts wherever all three replicas run and cannot serve.
 - **Calls that meet a pause of all** are still given up after 4 s, though a pause of 8 s would leave them time. No majority is in sight then, and the calls that do wait already [saturate the clients](peak-in-the-simulator.md#what-400-real-servers-then-did) afterwards.
+- **A slower recovery on half a core.** In three pairs on a noisy host, 24 such servers failed 82,000 to 130,000 calls after an overload, where a build from before [the cache](cold-code.md) failed 16,000 to 25,000. The older one was also warmer. Our run to single out the compiler's nice did not finish.
 - **The status that counted 33,943 ranges of 38,843** was right to call itself current, which means that the control range answered. A new leader knows only the ranges that have reported, and listed that as a problem. Only its totals misled.
 
 ## The known issues of overload, late calls, surges and restarts
