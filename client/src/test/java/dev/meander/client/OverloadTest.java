@@ -85,6 +85,22 @@ class OverloadTest {
     }
 
     @Test
+    void newReadsDoNotWaitForABacklogThatCannotBeServedInTime() {
+        AsyncClient client = forOtherThreads(options -> options.withTimeout(Duration.ofSeconds(2)));
+        cluster.sendNanos = MS / 2;
+        List<CompletableFuture<Answer>> backlog = new ArrayList<>();
+        for (int burst = 0; burst < 10; burst++) {
+            IntStream.range(0, 2000).forEach(i -> backlog.add(client.search(HERE)));
+            cluster.loop.runFor(180 * MS);
+        }
+
+        List<Ending> endings = offer(200, 1, i -> client.search(HERE));
+
+        assertThat(backlog).anyMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(endings).allMatch(ending -> ending.error.isEmpty() && ending.tookNanos < 200 * MS);
+    }
+
+    @Test
     void aClientThatIsOftenHeldUpRefusesNothingFromTwoSecondsAfterAnOverload() {
         AsyncClient client = forOtherThreads(options -> options.withMaxReads(1000));
         List<CompletableFuture<Answer>> flood =
