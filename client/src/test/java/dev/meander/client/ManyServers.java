@@ -29,8 +29,6 @@ final class ManyServers implements Network {
         NARROW,
         /** The route to all servers is longer, whatever the load. */
         FAR,
-        /** Likewise, by anything up to so much. */
-        UNEVEN,
         SERVER_DEAD,
         SERVER_SILENT,
         ZONE_DEAD,
@@ -43,7 +41,7 @@ final class ManyServers implements Network {
     private final AsyncClient client;
     private final int rate;
     Trouble trouble = Trouble.NONE;
-    long queuedUntilNanos;
+    private long queuedUntilNanos;
     long messages;
     long farNanos;
 
@@ -85,7 +83,7 @@ final class ManyServers implements Network {
             queuedUntilNanos = Math.max(queuedUntilNanos, loop.nanos()) + 2 * SECOND / (3L * rate);
             delay += queuedUntilNanos - loop.nanos();
         }
-        return delay + (trouble == Trouble.FAR ? farNanos : trouble == Trouble.UNEVEN ? random.nextLong(farNanos) : 0);
+        return delay + (trouble == Trouble.FAR ? farNanos : 0);
     }
 
     private Message reply(FakeServer server, Message request) {

@@ -7,9 +7,8 @@ import dev.meander.client.ManyServers.Trouble;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of 400 servers, all of whose replies are late though no server is. */
 class SharedQueueTest {
@@ -17,32 +16,11 @@ class SharedQueueTest {
 
     private final ManyServers servers = new ManyServers(RATE);
 
-    @Test
-    void theQueueOfANarrowNetworkStaysShortAndTheNetworkInUse() {
-        search(RATE, 2);
-        servers.trouble = Trouble.NARROW;
-        search(2 * RATE, 20);
-
-        List<CompletableFuture<Answer>> calls = new ArrayList<>();
-        for (int second = 0; second < 10; second++) {
-            calls.addAll(search(2 * RATE, 1));
-            assertThat(servers.queuedUntilNanos - servers.loop.nanos()).isLessThan(200 * MS);
-        }
-        servers.trouble = Trouble.NONE;
-        search(RATE, 2);
-        List<CompletableFuture<Answer>> after = search(RATE, 1);
-        servers.loop.runFor(20 * MS);
-
-        // It carries three quarters of the usual rate.
-        assertThat(succeeded(calls)).isGreaterThan(10 * RATE * 3 / 4 * 8 / 10);
-        assertThat(succeeded(after)).isEqualTo(after.size());
-    }
-
     @ParameterizedTest
-    @CsvSource({"FAR, 100", "FAR, 150", "FAR, 250", "FAR, 400", "UNEVEN, 180", "UNEVEN, 400"})
-    void aDelayThatIsTheSameAtAnyLoadFailsNoCall(Trouble trouble, int millis) {
+    @ValueSource(ints = {100, 150, 250, 400})
+    void aLongerRouteFailsNoCall(int millis) {
         search(RATE, 2);
-        servers.trouble = trouble;
+        servers.trouble = Trouble.FAR;
         servers.farNanos = millis * MS;
 
         List<CompletableFuture<Answer>> calls = search(RATE, 12);

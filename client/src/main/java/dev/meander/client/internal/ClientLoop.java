@@ -77,7 +77,7 @@ public final class ClientLoop {
         this.lasting = new Fuse(loop, this::broke);
         this.stamps = new Stamps(loop, usage.doubts);
         this.session = new Session(new Fuse(loop, this::broke), network, options, usage, stamps);
-        this.readIntake = new Intake(lasting, options, usage, Intake.Kind.READS, () -> thrown == null && cluster().peers.sharedQueue.hasRoom(loop.nanos()));
+        this.readIntake = new Intake(lasting, options, usage, Intake.Kind.READS, () -> thrown == null);
         this.writeIntake = new Intake(lasting, options, usage, Intake.Kind.WRITES, () -> thrown == null);
         HeapReserve.fill();
     }

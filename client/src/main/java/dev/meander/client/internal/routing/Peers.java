@@ -50,7 +50,6 @@ public final class Peers {
     public final Stamps stamps;
     public final PastClock pastClock = new PastClock();
     public final ExtraRequests extras;
-    public final SharedQueue sharedQueue;
 
     /** How far the cluster's time is ahead of the loop's. */
     private long timeAheadMillis;
@@ -60,6 +59,7 @@ public final class Peers {
 
     private final Loop loop;
     private final Attention attention;
+    private final SharedQueue sharedQueue;
     private final Calls calls;
     /** Reads and pings have links of their own, which a server gives to its query threads. */
     private final Calls reads;
@@ -164,7 +164,6 @@ public final class Peers {
             endedRead(peer, sent, true, isSmallAnswer(whole.rowGroups().size()), now);
             double ease = Window.easeOf(header.queuedMs());
             if (ease < 0) {
-                sharedQueue.late();
                 late(peer, now);
             }
             answered(peer.reads, ease, sent, now);
@@ -183,7 +182,6 @@ public final class Peers {
         peer.detector.owe(now);
         if (!ping) {
             peer.reads.sent(1, now);
-            sharedQueue.sent(now);
         }
         if (!timed) {
             pagingUntilNanos = now + PAGE_NANOS;
@@ -210,7 +208,7 @@ public final class Peers {
         }
         if (timed) {
             peer.observe(now - sent, slowNanos(), now);
-            sharedQueue.observe(peer, hasRows, now - sent, now);
+            sharedQueue.observe(peer, now - sent, now);
             inFlight.observe(now - sent, listed.size());
         }
     }
@@ -241,7 +239,7 @@ public final class Peers {
     /** For a reply in any encoding that is no refusal. */
     private void answered(Window window, double ease, long sentNanos, long now) {
         window.ended(1, sentNanos);
-        window.answered(1, ease, sentNanos, now);
+        window.answered(1, Math.min(ease, sharedQueue.ease()), sentNanos, now);
         backlog.replied(window, now);
     }
 
@@ -469,7 +467,6 @@ public final class Peers {
             extras.answered();
         }
         if (Window.easeOf(reply) < 0 || Window.isBusy(reply.getFailure())) {
-            sharedQueue.late();
             late(peer, now);
         }
         heard(peer, detector, reply.getWarmth(), reply.getClock(), reply.getVersion(), now);

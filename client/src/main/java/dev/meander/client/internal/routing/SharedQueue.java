@@ -1,145 +1,84 @@
 package dev.meander.client.internal.routing;
 
-import java.util.Arrays;
-
 /**
- * Paces a thread's new reads while all its links share a full network, as when the client is sent more than its own interface carries.
- * No server sees that queue. Nor could each server's {@link Window} empty it, since among a thousand a link has about one request a second.
+ * Notices a queue that all of a thread's links share, as when the client sends more packets than its own network carries. No server
+ * sees that queue, so their word keeps every {@link Window} open. It shows in that even the quickest reply of many servers is late.
  *
- * <p>A long queue shows in that even the quickest reply is ever later. A short one loses packets, and then most replies are far later than
- * the quickest. A longer route does neither. If half the pace does not help, the delays are taken as they are. See journal/cold-clients.md.
+ * <p>So it is after a route has become longer, which sending less does not cure. But that delay comes at once, where a queue's goes on
+ * growing. So windows narrow only while it grows, and keep their size while it stays. One that stays for long is the route's. See journal/cold-clients.md.
  */
-public final class SharedQueue {
+final class SharedQueue {
     private static final long PERIOD_NANOS = 100_000_000;
+
+    /** From this wait on, windows narrow. */
     private static final long TARGET_NANOS = 80_000_000;
 
-    /** The quickest reply's time changes by less from one period to the next, unless a queue grows or drains. */
-    private static final long NOISE_NANOS = 5_000_000;
+    /** By so much in each of so many periods, a wait is growing. */
+    private static final long RISE_NANOS = 5_000_000;
+
+    private static final int RISES = 2;
 
     /** A few servers may all be slow by themselves. */
     private static final int LEAST_SERVERS = 8;
 
-    /** If more of a period's replies say that their server is late, that is for the windows. */
-    private static final int REPLIES_PER_LATE = 10;
+    /** A delay that has not grown for this long, beyond its own length, is the route's. */
+    private static final long STAY_NANOS = 1_000_000_000;
 
-    private static final int SAMPLES = 128;
-    private static final double CUT = 0.8;
-    private static final double RISE = 1.03;
-    private static final int MOST_CUTS = 5;
-
-    /** How far the reads may be ahead of the pace, or behind it. */
-    private static final long BURST_NANOS = 5_000_000;
-
-    private static final long MOST_DEBT_NANOS = PERIOD_NANOS;
-    private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
+    private static final long UNKNOWN = Long.MAX_VALUE;
 
     private final Attention attention;
+    private long periodStartNanos;
+    private long periodStartAttention;
+    private long quickestNanos = UNKNOWN;
 
-    // Of the present period.
-    private final long[] latest = new long[SAMPLES];
-    private long startNanos;
-    private long startAttention;
-    private long quickestNanos = Long.MAX_VALUE;
-    private int replies;
-    private int answers;
-    private int late;
-
-    /** A bit for each server that has replied. Some share one. */
+    /** A bit for each server that has replied in the period. Some share one. */
     private long servers;
 
-    private long quickestBeforeNanos;
-    private long risenNanos;
-    private int rises;
-    private long toleratedNanos;
+    /** Whether the last period has shown anything. */
+    private boolean judged;
 
-    private double readsPerNano = NO_LIMIT;
-    private long nextReadNanos;
-    private long nextCutNanos;
-    private int cuts;
+    private long routeNanos = UNKNOWN;
+    private long waitNanos;
+    private int rises;
+    private long staysSinceNanos;
 
     SharedQueue(Attention attention) {
         this.attention = attention;
     }
 
-    public boolean hasRoom(long now) {
-        return now >= nextReadNanos;
+    /** As {@link Window#easeOf}. */
+    double ease() {
+        return judged ? Math.max(rises < RISES ? 0 : -1, Math.min(1, 2 - 2.0 * waitNanos / TARGET_NANOS)) : 1;
     }
 
-    /** Any read counts, though only new ones wait. */
-    void sent(long now) {
-        long after = Math.max(nextReadNanos, now - BURST_NANOS) + (long) (1 / readsPerNano);
-        nextReadNanos = Math.min(after, now + MOST_DEBT_NANOS);
-    }
-
-    /** A server has said that it is short of time. */
-    void late() {
-        late++;
-    }
-
-    /** A ping or a small read has taken so long. */
-    void observe(Peer peer, boolean hasRows, long nanos, long now) {
-        if (now - startNanos >= PERIOD_NANOS) {
-            endPeriod(now);
+    /** A small reply has taken so long. */
+    void observe(Peer peer, long nanos, long now) {
+        if (now - periodStartNanos >= PERIOD_NANOS) {
+            long attended = attention.at(now) - periodStartAttention;
+            // A thread that is held up reads all its replies late.
+            judged = Long.bitCount(servers) >= LEAST_SERVERS && attended > (now - periodStartNanos) * 3 / 4;
+            if (judged) {
+                judge(now);
+            }
+            periodStartNanos = now;
+            periodStartAttention = attention.at(now);
+            quickestNanos = UNKNOWN;
+            servers = 0;
         }
-        latest[replies++ % SAMPLES] = nanos;
-        answers += hasRows ? 1 : 0;
         quickestNanos = Math.min(quickestNanos, nanos);
         servers |= 1L << peer.node();
     }
 
-    private void endPeriod(long now) {
-        long lengthNanos = now - startNanos;
-        // A thread that is held up reads all its replies late.
-        boolean attentive = attention.at(now) - startAttention > lengthNanos * 3 / 4;
-        if (lengthNanos > 2 * PERIOD_NANOS || Long.bitCount(servers) < LEAST_SERVERS) {
-            readsPerNano = NO_LIMIT;
-            rises = 0;
-        } else if (attentive && late * REPLIES_PER_LATE < replies) {
-            judge((double) Math.max(LEAST_SERVERS, answers) / lengthNanos, now);
-        } else {
-            readsPerNano *= RISE;
-            rises = 0;
+    private void judge(long now) {
+        routeNanos = Math.min(routeNanos, quickestNanos);
+        long wait = quickestNanos - routeNanos;
+        rises = wait - waitNanos > RISE_NANOS ? rises + 1 : 0;
+        if (waitNanos <= TARGET_NANOS || rises >= RISES) {
+            staysSinceNanos = now;
+        } else if (now - staysSinceNanos > STAY_NANOS + wait) {
+            routeNanos = quickestNanos;
+            wait = 0;
         }
-        startNanos = now;
-        startAttention = attention.at(now);
-        quickestBeforeNanos = quickestNanos;
-        quickestNanos = Long.MAX_VALUE;
-        replies = 0;
-        answers = 0;
-        late = 0;
-        servers = 0;
-    }
-
-    private void judge(double answersPerNano, long now) {
-        int samples = Math.min(replies, SAMPLES);
-        Arrays.sort(latest, 0, samples);
-        long medianNanos = latest[samples / 2];
-        long spreadNanos = medianNanos - quickestNanos;
-        long change = quickestNanos - quickestBeforeNanos;
-        rises = change > NOISE_NANOS ? rises + 1 : 0;
-        // The first may be a longer route.
-        risenNanos = rises > 1 ? risenNanos + change : 0;
-        toleratedNanos = spreadNanos < TARGET_NANOS / 2 ? 0 : toleratedNanos;
-        if (risenNanos > TARGET_NANOS / 2 || spreadNanos > TARGET_NANOS + toleratedNanos) {
-            cut(answersPerNano, medianNanos, now);
-        } else if (now >= nextCutNanos && change > -NOISE_NANOS) {
-            cuts = 0;
-            readsPerNano = readsPerNano > 2 * answersPerNano ? NO_LIMIT : readsPerNano * RISE;
-        }
-    }
-
-    private void cut(double answersPerNano, long medianNanos, long now) {
-        if (now < nextCutNanos) {
-            return;
-        }
-        // Its effect shows in the replies to what is sent after it.
-        nextCutNanos = now + PERIOD_NANOS + medianNanos;
-        if (++cuts <= MOST_CUTS) {
-            readsPerNano = CUT * Math.min(readsPerNano, answersPerNano);
-        } else {
-            cuts = 0;
-            readsPerNano = NO_LIMIT;
-            toleratedNanos = 2 * medianNanos;
-        }
+        waitNanos = wait;
     }
 }
