@@ -19,7 +19,7 @@ The map, which we had suspected, is 2%, and has come before the load does. What 
 
 | Cause | Now |
 |---|---|
-| A read that had waited half of its timeout was refused. That began a second of shedding, which dropped the whole backlog, and refused each call that met a wait of 20 ms. Each such refusal began the second anew, so a machine that stalls for 20 ms now and then never stopped. | A read waits for seven eighths of its timeout, and goes first after half. Shedding begins when the bound is overrun, or after half a timeout of expiries. It is prolonged only while the queue is empty less than a tenth of the time. |
+| A read that had waited half of its timeout was refused. That began a second of shedding, which dropped the whole backlog, and refused each call that met a wait of 20 ms. Each such refusal began the second anew, so a machine that stalls for 20 ms now and then never stopped. | A read waits for seven eighths of its timeout, and goes first after half, unless reads have begun to expire. Shedding begins when the bound is overrun, or after half a timeout of expiries. It is prolonged only while the queue is empty less than a tenth of the time. |
 | A thread that is held up does not read its replies, and took that for its servers' silence. It hedged, probed and recalled writes from servers that were "not answering". | Silence is measured by a clock that stands still meanwhile (`Attention`). An alarm that is late lets the loop read its sockets first. |
 | Links and code were cold when the load came, though the client had been idle before | After `ready()`, a client of over 12 servers opens its links, and makes 4,000 calls to a made-up cluster within the process (`WarmUp`). It stops when 200 real calls have come. |
 
@@ -66,6 +66,46 @@ Two mocks served these, and the one that had three clients was itself short of t
 - **One thread while cold** failed 8,192 calls on 0.6 of a core, in a run of its own. It saves 400 links, but a machine with cores to spare needs the second thread, so it was not built.
 - **Real searches as the rehearsal** would be less code. They would count against grants, show in the servers' figures, and leave writes cold.
 - **A lower priority for the optimizing compiler,** as [servers have](cold-code.md), is not a library's to set. We did not set it for the bench either, which stands for an application.
+
+- **That the oldest should always go first after half of their time.** In an overload every read then waited for most of its timeout, also for ten seconds afterwards. All the figures above are from before that was mended.
+
+## A client's own network
+
+A client that sends more than its own network carries [failed most of its calls](peak-in-the-simulator.md#a-clients-own-network), since no server sees that queue. Two controls were built.
+
+| | How it knows | What it does |
+|---|---|---|
+| **Windows** (`SharedQueue`, kept) | The quickest reply of at least eight servers is over 80 ms late, and has grown later twice in a row | Narrows each server's window |
+| A pace (8bb6f964, taken out) | Likewise, or the median reply is 80 ms later than the quickest, as when packets are lost | Holds the thread's new reads to a rate |
+
+The first try of the windows narrowed for any such delay, and failed 7% and 21% of the calls when a route grew by 150 and 250 ms. A queue's delay goes on growing, and a route's does not.
+The pace was built since among 1,000 servers a link has about one request a second, which no window can slow.
+
+In the simulator, with 24 servers and three clients at eight times the peak, on one seed:
+
+| | For 8 s: failed | Search p99 afterwards, ms | For 24 s: calls a second | Search p99 afterwards, ms |
+|---|---|---|---|---|
+| Neither | 5,552 | 7,199 | 4,261 | 3,103 |
+| Windows | 7,831 | 463 | 5,320 | 95 |
+| A pace | 0 | 186 | Not run | |
+
+**Neither has shown a gain on real sockets.** One client had 999 mock servers behind a token bucket of 200 Mbit/s, in a network namespace. It made 1,500 calls a second, 6,000 for 26 s, and 1,500 for 12 s more. These are single runs, and its one core was probably full as well, since that also ran the bucket.
+
+| The bucket's queue | | Failed, thousands | Failing in the last second |
+|---|---|---|---|
+| 800 ms | Neither | 110 | Yes |
+| | Windows | 110 | Yes |
+| 15 ms | Neither | 89 | No |
+| | A pace | 81 | Yes |
+| 40 ms, on shared cores | Windows | 86 | Two calls |
+| | A pace | 87 | No |
+| 40 ms, on shared cores, later | Before all changes of this page | 85, and 2.5 of them afterwards | No |
+| | As shipped | 84, and 0.4 of them afterwards | No |
+
+Answers were still seconds late at the end of every run. A first series was lost, because its mock was of an older build than the client.
+
+On real machines, with 96 servers and four clients at 25,000 calls a second each, 61,000 a second succeeded without the windows, and 66,000 in both runs with them. In each run one client lost half of its time to its host, fell to 1,000 to 3,000 a second, and failed calls for 15 to 25 s afterwards.
+It was not the same machine, so that shows no gain either. **A client that is short of both network and processor still collapses.** The next try should give the rig's client cores to spare, and find which of the two it is.
 
 ## Sparse links
 

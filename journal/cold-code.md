@@ -97,4 +97,4 @@ The 24 servers of half a core still fail calls for the 45 s that we watched afte
 That load needs optimized code, which costs each server about 14 s of processor time. On half a core no order of work can make that short. It needs a JDK that caches compiled code.
 
 **Nothing was built for cold clients.** When [400 servers](full-size-run.md) and 200 clients started into the peak, 286,000 of the 288,000 calls that failed were refused by their own client, whose thread could not start them. That ended after 25 s.
-A client runs in its application's JVM, whose flags and cache are not ours. A rehearsal inside the client, against a made-up cluster, is the next thing to try.
+A client runs in its application's JVM, whose flags and cache are not ours. A rehearsal inside the client, against a made-up cluster, [has since been built](cold-clients.md).

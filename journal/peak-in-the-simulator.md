@@ -139,7 +139,7 @@ We let a ping's round trip, beyond the least seen, narrow the windows from 80 ms
 | With pings | 392 | 0 | 186 |
 
 **It was reverted all the same.** A ping cannot tell whose queue it has met. `RoutingTest` delays every reply by up to 4 s, whatever the load, and all its calls are answered. With pings the windows closed, and calls failed.
-A starved host or a longer route would do the same. The next try should narrow only while no server's ping is prompt, and widen again if that has not shortened the round trips.
+A starved host or a longer route would do the same. The next try should narrow only while no server's ping is prompt, and widen again if that has not shortened the round trips. [One like it](cold-clients.md#a-clients-own-network) is now built.
 
 ## A lead that bounced
 

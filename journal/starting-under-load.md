@@ -74,4 +74,6 @@ Three servers with 10 million copies and two cores each, and 12 clients at 2,850
 So it gains a second at most here, where we had counted on three. The larger window was a wrong guess: a loading server has no time for more writes, and searches failed for it. The first restart after the import, with the old rule, took 15.5 s and failed 24,390 calls in 15 s.
 
 In such a start's first 14 s, a server's loaders took 5.5 s of processor time, the compilers 3.8, the loop 2.7, the query thread 2.7 and the collector 1.5.
-Three tenths of the query thread's went to choosing blocks for searches that then waited for their whole range. That is now left out.
+Three tenths of the query thread's went to choosing blocks for searches that then waited for their whole range. That is now left out. What it gains a whole start was not timed.
+
+After an import, servers that are warm also answer that a range is loading. A client took those replies for an overload, and on one seed of `ImportScenarioTest` shed 3,996 of 4,000 searches half a second before they could have been served. They now excuse its backlog.
