@@ -39,6 +39,13 @@ final class AotCache {
     private static final long ROOM_BESIDE_HEAP = 1500L << 20;
     private static final Duration STEP_PATIENCE = Duration.ofMinutes(15);
 
+    /**
+     * Java 25 would put off profiling the methods that the rehearsal used only a little, and optimize their callers without. Later
+     * ones may not know these flags. The launcher has them too.
+     */
+    private static final List<String> PROFILE_PROMPTLY =
+            List.of("-XX:Tier0ProfileDelayFactor=1", "-XX:Tier2ProfileDelayFactor=1");
+
     private final Path file;
 
     AotCache(Path file) {
@@ -55,6 +62,7 @@ final class AotCache {
         List<String> flags = new ArrayList<>(List.of("-D" + PROPERTY + "=" + file));
         if (Files.exists(file)) {
             flags.add("-XX:AOTCache=" + file);
+            flags.addAll(Runtime.version().feature() == 25 ? PROFILE_PROMPTLY : List.of());
         }
         return flags;
     }
