@@ -28,6 +28,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [One row format](row-format.md) | The stored row is the same bytes in logs, blocks and replies, for 15 bytes more a copy. Nothing that is stored changed. |
 | [Flat blocks](flat-blocks.md) | Rounded positions, vectors and rows ready for the wire take a quarter off a search. Appending rows lost to keeping them in order. What is left is waiting for memory. |
 | [Starting with cold code](cold-code.md) | The two compilers had equal shares, so servers ran in the interpreter. A cache from a rehearsal, G1, and a lower priority for the optimizing compiler fail a third fewer calls. |
+| [What the cache cost](what-the-cache-cost.md) | Its profiles cost warm servers 6% of their CPU, and writes up to a fifth of their time. Two flags take back most of the CPU. The rest of a threefold regression followed the disk. |
 | [Starting full servers under load](starting-under-load.md) | Loading servers were handed leads, leases and searches that they could not serve. They now get none, and clients know what they have loaded. |
 | [Cold and late clients](cold-clients.md) | A client dropped its whole backlog for one late read, and took its own lateness for its servers'. On half a core it failed 9,275 calls, and now fails none. It also warms up while it is idle. |
 | [Huge pages under ZGC](huge-pages.md) | A server asked for them itself, and saved 3% to 8% of its CPU. That went [with ZGC](cold-code.md). |

@@ -97,3 +97,30 @@ The ground's commit is not two round trips, as we had written. It is three hops:
 
 **350 µs an operation** is out of this protocol's reach. A thin write wakes some loop twelve times and a log's thread as often, and all that runs after a sleep runs on cold caches. Of a loop's 337 µs an operation on six servers, the kernel had 80,
 applying 34, ticks 32 and Protocol Buffers 25. No other part had 15.
+
+## The last profile of 0.7.0
+
+Three servers on twelve cores, with 6 million items in 115 ranges, took 22,600 writes and 37,000 searches a second. That is the busy scene's rate of writes, with under half of its searches. A write took 2.6 ms, and 14 at p99, in one run of 30bf7da5.
+One server's loop, from 2,000 samples:
+
+| Part | Share, % |
+|---|---|
+| Raft, streams, leases, batches between servers, and handing over to the log and helpers | 32 |
+| Homes and steps | 23 |
+| The kernel: sending; receiving; polling; waking other threads | 15; 5; 3; 2 |
+| Protocol Buffers | 7 |
+| Applying, where no helper does it | 6 |
+| Netty and the links | 5 |
+| Ticks | 2 |
+
+No Java method has over 1.2% by itself. Reading the clock has 4%, from over a dozen places. So nothing was built from this profile.
+
+| Target | What stands between |
+|---|---|
+| 3 ms on a busy server | The disk. At 7,800 writes a second and syncs of 0.17 ms, the home's commit took 0.55 ms, the ground's 0.9, and the write 1.6. At 14,400 and 0.42 ms they took 1.9, 2.9 and 5.4. A commit is three to seven mean syncs, and in the busy scene a sync takes 0.45 ms or more. |
+| 10 ms at p99 | It was 9.4 to 14 ms in the runs on twelve cores. G1 stops each of three servers for 13 to 17 ms every 2 s, and a write needs all three, so about 2% of writes meet a pause. ZGC has none, but [restarts worse](cold-code.md). |
+| 40 µs a write near saturation | Work for each range and each message, on cold objects. Here an entry on the ground has little over one write, so there is nothing to share it with. It was not measured again near saturation. |
+| 3 ms and 350 µs at thin load | As above: syncs on a shared disk, and a dozen wakings. Perhaps also [code that is still cold](what-the-cache-cost.md). |
+| 8 and 30 ms at the stadium | Two commits on the ground for most moves, on loops that wait for a core. [Larger pieces](crowds-that-stay.md) harmed the tail. It was not profiled again. |
+
+**All of these targets are missed in their own scenes.**
