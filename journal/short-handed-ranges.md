@@ -93,7 +93,8 @@ Two changes that each look good and together gain nothing are chance, so none wa
 
 - **Patience for every range whose majority answers.** One line does that, and no search of `SlowSplitScenarioTest` fails then. It would hide that bug, and make calls wait out their timeouts wherever all three replicas run and cannot serve.
 - **Calls that meet a pause of all** are still given up after 4 s, though a pause of 8 s would leave them time. No majority is in sight then, and the calls that do wait already [saturate the clients](peak-in-the-simulator.md#what-400-real-servers-then-did) afterwards.
-- **A slower recovery on half a core.** In three pairs on a noisy host, 24 such servers failed 82,000 to 130,000 calls after an overload, where a build from before [the cache](cold-code.md) failed 16,000 to 25,000. The older one was also warmer. Our run to single out the compiler's nice did not finish.
+- **A slower recovery on half a core.** In three pairs on a noisy host, 24 such servers failed 82,000 to 130,000 calls after an overload, where a build from before [the cache](cold-code.md) failed 16,000 to 25,000. The older one was also warmer. We did not reproduce it, and the compiler's nice is not the cause among six such servers.
+  In two pairs side by side, at 43,700 calls a second, they answered 22,600 and 25,700 with the nice, and 19,400 and 20,100 without. Afterwards they failed 1,577 and 893 calls, against 1,698 and 1,310, for 1 to 2 s. The collector and the cache were not singled out.
 - **The status that counted 33,943 ranges of 38,843** was right to call itself current, which means that the control range answered. A new leader knows only the ranges that have reported, and listed that as a problem. Only its totals misled.
 
 ## The known issues of overload, late calls, surges and restarts
