@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.geometry.S2EdgeUtil;
 import com.google.common.geometry.S2Point;
+import dev.meander.testkit.KnownIssue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -209,6 +210,45 @@ class CorridorTest {
         }
 
         assertThat(gauge.edgesMeasured() / 100).isLessThan(route.size() / 16);
+    }
+
+    @Test
+    void soIsOneNearTheDepotOfThousandsOfSpokes() {
+        Random random = new Random(1);
+        List<Position> route = IntStream.range(0, Corridor.MAX_VERTICES)
+                .mapToObj(i -> i % 2 == 0 ? new Position(0, 0) : onCircle(1000, random.nextDouble(360)))
+                .toList();
+
+        showsManyEdgesMeasured(route, 50);
+    }
+
+    @Test
+    void soIsOneAtTheCentreOfARing() {
+        List<Position> route = IntStream.range(0, Corridor.MAX_VERTICES)
+                .mapToObj(i -> onCircle(40, 360.0 * i / Corridor.MAX_VERTICES))
+                .toList();
+
+        showsManyEdgesMeasured(route, 0.1);
+    }
+
+    private static Position onCircle(double meters, double degrees) {
+        return new Position(
+                meters * Degrees.sin(degrees) / DEGREE_METERS, meters * Degrees.cos(degrees) / DEGREE_METERS);
+    }
+
+    /** For positions within so many metres of where the equator meets the prime meridian. */
+    private static void showsManyEdgesMeasured(List<Position> route, double meters) {
+        Random random = new Random(2);
+        Corridor.Gauge gauge = new Corridor(route, 50).gauge();
+        for (int i = 0; i < 100; i++) {
+            Position at = onCircle(random.nextDouble(meters), random.nextDouble(360));
+            assertThat(gauge.offsetOf(at.lat(), at.lon()).distanceMeters()).isLessThan(45);
+        }
+        KnownIssue.shows(
+                "edges measured",
+                () -> assertThat(gauge.edgesMeasured() / 100)
+                        .as("edges measured for a position")
+                        .isLessThan(route.size() / 16));
     }
 
     @Test

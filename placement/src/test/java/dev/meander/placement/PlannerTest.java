@@ -585,6 +585,38 @@ class PlannerTest {
         assertThat(hosts(cluster)).hasSize(servers);
     }
 
+    /** A search asks one server of each group, and a witness. The ground sees 60,000 steps for 32,000 moves in a crowd. */
+    @Test
+    void aSearchOfAllOfACrowdOnSmallMachinesAsksFewServers() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        holders(cluster).forEach(node -> cluster.install(node, node.intValue(), 2));
+        fill(cluster, 60_000, 7000);
+        rise(cluster);
+        KnownIssue.shows(
+                "servers asked",
+                () -> assertThat(2 * groups(cluster).size()).as("servers asked").isLessThanOrEqualTo(4));
+    }
+
+    @Test
+    void aCrowdThatHasLevelledOffStaysThoughOneOfItsServersIsFullForASecond() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        fill(cluster, 30_000, 7000);
+        long copied = cluster.itemsCopied();
+        IntStream.range(0, 20).forEach(_ -> cluster.round());
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+
+        Set<Long> full = Set.of(Collections.min(hosts(cluster)));
+        measure(cluster, full, () -> 1);
+        cluster.round();
+        measure(cluster, full, () -> 0);
+        rest(cluster);
+        KnownIssue.shows(
+                "items copied",
+                () -> assertThat(cluster.itemsCopied() - copied)
+                        .as("items copied")
+                        .isZero());
+    }
+
     @Test
     void aCrowdGoesToOtherServersOnceThoseThatItWasMeantForAreUnfit() {
         ModelCluster cluster = grown("abc".repeat(8));

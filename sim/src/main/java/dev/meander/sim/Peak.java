@@ -190,7 +190,11 @@ final class Peak {
 
     /** From now on its host takes about this share of its time. */
     void starve(Machine machine, double share) {
-        requireNonNull(rented.get(machine.computer)).starve(share);
+        starve(machine.computer, share);
+    }
+
+    void starve(Computer computer, double share) {
+        requireNonNull(rented.get(computer)).starve(share);
     }
 
     /** Returns its phases, once all their calls have ended. */

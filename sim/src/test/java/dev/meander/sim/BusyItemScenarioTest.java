@@ -11,11 +11,15 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.RequestSource;
 import dev.meander.client.Write;
 import dev.meander.protocol.ItemName;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Meddler;
+import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,6 +154,40 @@ class BusyItemScenarioTest {
         awaitAll();
 
         assertThat(calls).extracting(Call::error).containsOnlyNulls();
+    }
+
+    /** A range is ordered to split, merge, move or change its leader 180 times a second. */
+    @Test
+    void restlessRangesRefuseNoneOfALoadThatCalmOnesTake() {
+        Stage slow = new Stage(1, 6, Map.of());
+        slow.populate(20);
+        slow.cluster.machines.forEach(machine -> machine.drive.syncNanos = 15 * MILLIS);
+        moveOneBikeTenTimesASecond(slow).join();
+
+        new Meddler(
+                        slow.cluster,
+                        List.of(Meddler.Kind.values()),
+                        () -> Stage.key(Stage.bike(0), slow.town.place()),
+                        SECONDS / 180)
+                .start();
+        CompletableFuture<Void> moves = moveOneBikeTenTimesASecond(slow);
+        KnownIssue.shows("faster than one item takes them", moves::join);
+    }
+
+    /** By patches, since puts would be folded into each other. All have ended when it returns. */
+    private static CompletableFuture<Void> moveOneBikeTenTimesASecond(Stage stage) {
+        CompletableFuture<?>[] moves = new CompletableFuture<?>[200];
+        for (int i = 0; i < moves.length; i++) {
+            Point place = stage.town.place();
+            moves[i] = stage.client.client.write(Write.patch("bikes", "b0")
+                    .at(place.lat(), place.lon())
+                    .upsert()
+                    .add("n", 1));
+            stage.world.runFor(100 * MILLIS);
+        }
+        CompletableFuture<Void> all = CompletableFuture.allOf(moves);
+        stage.cluster.await("the moves", 30, all::isDone);
+        return all;
     }
 
     private long timeOfOne() {

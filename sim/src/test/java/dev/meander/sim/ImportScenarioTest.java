@@ -1,9 +1,11 @@
 package dev.meander.sim;
 
+import static dev.meander.sim.world.World.MICROS;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.meander.client.Answer;
 import dev.meander.client.Outcome;
 import dev.meander.client.Search;
@@ -18,6 +20,7 @@ import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +132,33 @@ class ImportScenarioTest {
         }
         stage.world.runFor(100 * MILLIS);
         assertThat(searches).allMatch(search -> search.isDone() && !search.isCompletedExceptionally());
+    }
+
+    /** That is a twenty-fourth of the cluster's time. */
+    @Test
+    void aServerOfTwelveThatLosesHalfOfItsTimeSlowsAnImportLittle() {
+        double slowdown = (double) importNanos(2) / importNanos(1);
+        KnownIssue.shows("slowdown", () -> assertThat(slowdown).as("slowdown").isLessThan(1.25));
+    }
+
+    /** One batch at a time, as in a lane of the loader. The last server's work takes so many times as long. */
+    private static long importNanos(int slowness) {
+        Stage stage = laidOut(1, 12, Map.of("range.max-items", "100"));
+        stage.cluster.machines.forEach(machine -> machine.computer.processor.setPrices(50 * MICROS, 2000));
+        var _ = stage.cluster.machines.getLast().computer.processor.starve(slowness);
+        long began = stage.world.now();
+        for (List<Integer> batch :
+                Lists.partition(IntStream.range(0, BATCHES * BATCH).boxed().toList(), 300)) {
+            CompletableFuture<List<Outcome>> outcomes = stage.client.client.load(batch.stream()
+                    .map(number -> {
+                        Point place = stage.town.place();
+                        return Write.put("bikes", "b" + number, place.lat(), place.lon(), new byte[100]);
+                    })
+                    .toList());
+            stage.runExactlyUntil("a batch", 30, outcomes::isDone);
+            assertThat(outcomes.join()).allMatch(Outcome::saved);
+        }
+        return stage.world.now() - began;
     }
 
     private static int endImport(Stage stage) {

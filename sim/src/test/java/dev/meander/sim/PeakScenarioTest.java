@@ -3,6 +3,7 @@ package dev.meander.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.Peak.Phase;
+import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,5 +30,33 @@ class PeakScenarioTest {
                 .goodMillis
                 .getValueAtPercentile(99);
         assertThat(millis).as("p99 after the overload").isLessThan(2000);
+    }
+
+    /** Real hosts took 49 to 68% of such a machine. */
+    @Test
+    void soIsOneWhoseMachineLosesOverHalfOfItsTime() {
+        Peak peak = new Peak(1, 24, 3, 25);
+        peak.starve(peak.cluster.clients.getFirst().computer, 0.6);
+        assertThat(peak.play("calm").getFirst().failed()).isZero();
+
+        showsFailuresFiveSecondsOn(peak.play("past").getLast().seconds().subList(5, 10));
+    }
+
+    /** Hosts that take two thirds of the servers' time stand for small machines and cold code. */
+    @Test
+    void serversThatCarryAboutAllThatTheyCanRecoverFromAPause() {
+        Peak peak = new Peak(1, 24, 24, 25);
+        peak.cluster.machines.forEach(machine -> peak.starve(machine, 0.65));
+        assertThat(peak.play("calm").getFirst().failed()).isZero();
+        assertThat(peak.play("calm").getFirst().failed()).isZero();
+
+        showsFailuresFiveSecondsOn(peak.play("pause").getLast().seconds());
+    }
+
+    private static void showsFailuresFiveSecondsOn(List<OpenLoad.Second> seconds) {
+        long failed = OpenLoad.Second.sum(seconds).failed();
+        KnownIssue.shows(
+                "failed calls",
+                () -> assertThat(failed).as("failed calls, from 5 s afterwards").isZero());
     }
 }
