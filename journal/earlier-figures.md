@@ -851,3 +851,22 @@ PostGIS 3.3.2 ran apart, in a smaller setting, while the machine's other cores w
 | Server µs there | 98 | 419 | |
 | At half of the ceiling: query p50 / p99, ms | 0.37 / 2.4 | 0.64 / 5.9 | |
 | Write p50 / p99, ms | 3.5 / 11 | 3.6 / 12 | |
+
+## 24 servers with 120 million items
+
+The build is e9ec4f1c, with 12 load machines and default settings, so each server has 15 million copies. The hosts took 27% of the servers' time in calm, and two thirds from one machine. None of 67,786 checked answers was wrong.
+
+| Event, in order | Failed | Query p50 / p99, ms | Target |
+|---|---|---|---|
+| The floor, on the median load machine | | 3.3 / 29 | |
+| Cold servers and clients meet the peak | 2,272 writes, within 10 s | 7.8 / 1,352 | None after 30 s: met |
+| Calm. A write takes 79 / 373 ms. | 0 | 7.7 / 54 | |
+| All pause for 8 s | None from 2 s afterwards | | None from 5 s: met |
+| A machine is lost. Its two servers' replicas are whole after 190 s. | None until the next event | 9.6 / 74 | 60 s: **missed** |
+| A zone is cut off, while some ranges still lack those replicas | 62,189 | 16 / T | |
+| A zone restarts | 55,499 | 12 / T | None: **missed** |
+| Three times the peak, on the 22 that are left | 0 | 11 / 75 | None: met |
+| 4.5 times the peak | 16 | 19 / 375 | |
+| All restart | 420,847, over 55 s | | 15 s: **missed** |
+
+The import took 329 s.

@@ -400,7 +400,43 @@ The peak's load on 1,000 servers needs about 200 load machines, which do not fit
 
 **That proves no gain.** In every run three machines kept about 17,000 a second each, and failed nothing from 4 s afterwards. The fourth had lost half its time to its host. It fell to a third or a half of what it had carried before, and failed calls for 15 to 25 s afterwards, with either build.
 
+### 405 servers, whose clients' records we lost
+
+The release's code (6d4f239f) ran on 135 machines of seven cores, with 121 load machines and 100 million items, through a cold start, a cut, a zone's restart, a pause and a lost machine. The load machines' records were too large to be fetched together, and we gave the machines back without reading that reply.
+**So this run has no count of failed calls, no latencies and no checked answers.** It cost 278 core-hours. The servers' counters remain, and they are not reassuring:
+
+| A second, over all servers | Offered | Calm | During the cut | The last 20 s, after the pause and the lost machine |
+|---|---|---|---|---|
+| Writes | 80,800 | 80,000 | 72,200 | 79,900 |
+| Requests for rows | 304,000 searches | 330,000 | 404,000 | 439,000 |
+| Writes refused as misrouted, and sent again | | 10,700 | 49,800 | 21,400 |
+| Calls relayed | | 2,400 | 23,300 | 6,300 |
+
+Among 96 servers the same counters show 2% more requests than searches, and next to no misrouted writes. Here the hosts took 16% on average and 72% from the worst machine, and the refusals gathered on a few machines. No server logged an error, and writes never collapsed.
+But about a tenth of the writes were not saved during the cut, and the repeated searches had not ended 50 s after the pause. Whether the longer retries of this release add to that is not known. **Nothing shows that the targets at 400 are met.**
+
+### The release on 96
+
+With what was left we ran 6d4f239f as above, on other machines, some of which lacked AVX-512. The hosts took 6%. [Performance](../docs/performance.md#96-servers-beside-060) has the figures. The cut and the zone's restart failed no call.
+Three calls failed in the first minute, all large answers that a busy server would not begin. Calls that meet a pause of all are still given up, though their timeout would have outlasted it.
+
+All these runs together cost 978 core-hours.
+
+### Thin servers warm up later
+
+In the thin scene, and in the first minute on the 96, a server takes a fifth more CPU than 0.6.0's. Four clusters of three servers ran side by side for three minutes, at 950 operations a second for each server. These are µs an operation in successive 20 s, in one run of 521e6698:
+
+| | | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.6.0 | 855 | 515 | 431 | 324 | 375 | 388 | 396 | 379 | 419 |
+| New | 677 | 592 | 467 | 352 | 392 | 379 | 390 | 359 | 404 |
+| With Java's own thresholds for the second tier | 740 | 577 | 422 | 336 | 366 | 368 | 366 | 345 | 395 |
+| Without the cache | 828 | 592 | 387 | 285 | 333 | 356 | 350 | 340 | 377 |
+
+The new code is 8 to 15% dearer from second 20 to 80, and level afterwards. So at least part of the gap is compiling that the cache puts off. Among 24 servers we have not watched for long enough to see it close.
+
 ### Our mistakes, again
 
 - The first load on the 96 missed its start, as one had two runs earlier, because copying the scripts took the 25 s that we had allowed. We had wiped the data before we looked. That cost 45 core-hours.
+- We queued the return of the machines behind the fetch of their records. Look at the records first.
 - We ran a new client against servers of a build that was 15 minutes older, and every call failed. A flat frame had gained a field between the two. Only releases can be mixed.
