@@ -168,10 +168,10 @@ It is one run, and no machine is left out. The shares are means over the servers
 
 ## The busy scene again
 
-58ee420b has no pulse, G1 in place of ZGC, and Reno on near links. [Performance](../docs/performance.md#busy) has its runs. At 260,000 a second, against [the build with streams](#with-streams) on another machine,
+58ee420b has no pulse, G1 in place of ZGC, and Reno on near links. [The earlier figures](earlier-figures.md#busy-at-58ee420b) have its runs. At 260,000 a second, against [the build with streams](#with-streams) on another machine,
 query p99 fell from 10 to 12 ms to about 7, a write's median from 37 to 45 ms to 24 to 30, and the servers' CPU from 59 µs to 57.
 
-**At 108,000 a write's median was 7.1, 18 and 24 ms,** where that build had 7.8 twice. 0.6.0 varied as much, from 11 to 29, and the last three runs were all slow whichever build ran. That points to the machine's disk, but its syncs were not recorded, so a regression is not ruled out.
+**At 108,000 a write's median was 7.1, 18 and 24 ms,** where that build had 7.8 twice. 0.6.0 varied as much, from 11 to 29, and the last three runs were all slow whichever build ran. That points to the machine's disk, but its syncs were not recorded, so these runs do not rule out a regression. [A smaller one was found](what-the-cache-cost.md).
 
 ## Overload, in turns with 0.6.0
 
@@ -182,4 +182,4 @@ query p99 fell from 10 to 12 ms to about 7, a write's median from 37 to 45 ms to
 | Goodput a second | 13,115; 19,185; 40,403 | 50,710; 38,340; 66,998 |
 | Failing afterwards, s | Over 12 in all three | 4; **over 12**; 3 |
 
-An earlier build of the same day carried 72,000 to 77,000 on warmer servers, so G1 and the compiler's lower priority are not cleared.
+An earlier build of the same day carried 72,000 to 77,000 on warmer servers, so G1 and the compiler's lower priority are not cleared. [Later runs](release-runs.md#did-the-cache-and-g1-cost-goodput) compare the two.
