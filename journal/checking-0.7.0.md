@@ -93,7 +93,9 @@ These are all the files with changed or removed lines since 58ee420b. No rule of
 | File | Verdict |
 |---|---|
 | `PeakScenarioTest`, `SlowNetworkScenarioTest` | Stricter: known issues must now pass, at the same limits. |
-| `ColdStartScenarioTest` | As strict, for another rule: a write that meets 7 s of loading must be saved, where it had to be refused. The refusal is now checked at 8.5 s. |
+| `ColdStartScenarioTest` | As strict, for another rule: a write that meets 7 s of loading must be saved, where it had to be refused. The refusal is now checked at 8.5 s. Another case's writes must end within 7 s, not 11. |
+| `SearcherTest` | Stricter than at 58ee420b, by a check of whole answers. That check was then loosened after it had failed: one row that is larger than a page may be declined. That is sound, since the pages give the row, and are still compared with brute force. |
+| `ShortHandedTest` | New since then. Its one changed case now has three causes, at the same limit. |
 | `CrowdedRouteTest`, `RankedSearchTest` | As strict, with another load. Laps have become cheap, so a ring now reaches the rule. The laps must now be answered at once. |
 | `CorridorTest` | Stricter: a tenth more seeds, with laps. Only those may be off by a further 10^-13 of the way along. |
 | `HttpStandardsTest` | As strict: `GET` and `HEAD` send one request id, which would otherwise differ. |
@@ -102,7 +104,8 @@ These are all the files with changed or removed lines since 58ee420b. No rule of
 | `FakeServer`, `ManyServers` | As strict. A lease names the ranges that were read, as a real one does, and a route may be long. |
 | `ArchiveCommandsTest`, `BackupCommandsTest`, `LiveMapTest` | The same: a helper has moved. |
 | `BacklogTest`, `CommandMemoryTest`, `EncodingQueueTest`, `InputAgeTest`, `EntranceTest`, `ReadQueueTest`, `BackgroundQueueTest`, `OpeningLinkTest`, `StepBundleTest`, `SessionTest`, `HistoryLeaderTest`, `OldHistoryTest`, `ParallelApplyTest`, `RelayTest`, `RequestChecksTest` | The same assertions, on a shared `StillLoop`. Five of their loops threw when asked for randomness, and now give some. |
-| The `package-info.java` files of `check` and `sim` | Only notes |
+| The `package-info.java` files of `check` and `sim`; `SimDisk`; `bench/standby` | Only notes, a counter, and the causes of failed calls |
+| The mutation `pair-keep-lead` | The same rule, quoted with more of its line |
 
 ## Changes to the guarantees
 
