@@ -58,7 +58,7 @@ The brief's five promises are the first five of [the guarantees](../docs/guarant
 Those figures are of the first runs. On 6d4f239f, the own load with its recoveries and runbooks, the routes, both clients and GeoParquet ran again, and held.
 So did the roll, with no failure among 129,494 calls of the Java client. In a first try of that, the client's load ended before the roll did, so it gave no verdict. No call failed in it either.
 The folders and backups of 0.2.0, 0.3.0, 0.4.0, 0.5.0, 0.6.0 held on it too, as did Kafka's offsets.
-**Open:** in that run, a gateway refused to build an index a moment after `upgrade` had returned, as `invalid`, and said to run `meander upgrade`. Probably it had yet to hear of the new version. That was one of eleven tries, and was not mended.
+**Open:** in that run, a gateway refused to build an index a moment after `upgrade` had returned, as `invalid`, and said to run `meander upgrade`. Probably it had yet to hear of the new version. That was one of the eight tries that were judged, and was not mended.
 
 Just after the folders of 0.4.0 had opened, one comparison of a search with the homes' count failed. The next search had one item fewer, and agreed. Most likely a delete in doubt ended between the two calls, which the test did not allow for.
 An earlier try of that test never got its last cluster, since it gave a founder the addresses of servers that did not exist.
