@@ -192,7 +192,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The peak in the simulator](peak-in-the-simulator.md) | A zone's cut failed calls where a starved server became its ranges' only follower and witness. A late server now gets fewer packets. Outlines in gossip saved no time. |
 | [Short-handed ranges](short-handed-ranges.md) | With a zone away, four rules ended calls that two live replicas would soon have served. Such calls now use their timeout. Sending a starved server less gained nothing that seeds could show. |
 | [Late calls](late-calls.md) | Three scans are gone, which halves a client's own work for a late search. Over real sockets that saves an eighth of its CPU. |
-| [The brief at its full size](full-size-run.md) | 400 servers with 2 billion items collapsed from a cold start, and then carried the peak when warm. Rebuilt, and with a tenth of the data, they start cold and carry 3.4 times as much. The load machines gave first. |
+| [The brief at its full size](full-size-run.md) | 400 servers with 2 billion items collapsed from a cold start, and then carried the peak when warm. Rebuilt, and with a tenth of the data, they start cold and carry 3.4 times as much. The load machines gave first, as they did among 1,005 servers. On the same 96 servers the new code fails far fewer calls than 0.6.0. |
 | [Where the time goes](where-the-time-goes.md) | On 24 full servers of 0.6.0, a search spends 2% of its time in the server, a write waits for its ground's slowest replica, a restart computes, and an import waits. |
 | [The release runs](release-runs.md) | In turns with 0.6.0, busy servers and overloads gain. Thin servers, the stadium and a returning zone do not. |
 
