@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.meander</groupId>
     <artifactId>meander</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>meander-recovery</artifactId>
   <description>Recovery from a lost majority: its coordinator, and the part of each server</description>

@@ -29,7 +29,7 @@ public final class ReleasedFields {
         ImmutableSetMultimap.Builder<String, String> known = ImmutableSetMultimap.builder();
         try {
             for (String line :
-                    Resources.readLines(Resources.getResource(ReleasedFields.class, "fields-0.6.0.txt"), UTF_8)) {
+                    Resources.readLines(Resources.getResource(ReleasedFields.class, "fields-0.7.0.txt"), UTF_8)) {
                 List<String> words = Splitter.on(' ').splitToList(line);
                 known.putAll("meander." + words.getFirst(), words.subList(1, words.size()));
             }

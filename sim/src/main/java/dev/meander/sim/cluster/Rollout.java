@@ -42,11 +42,9 @@ public final class Rollout {
         this.cluster = cluster;
         this.world = cluster.world;
         cluster.equip(machine -> machine.install(OLD, this::started, this::refused));
-        cluster.network.setFlatFrames(false);
         var _ = cluster.network.tap((from, _, message) -> {
             if (!switched && message.getVersion() == NEW.newest()) {
                 switched = true;
-                cluster.network.setFlatFrames(true);
                 world.count("upgrade.switched");
                 cluster.running().stream()
                         .filter(machine -> machine.computer == from)
