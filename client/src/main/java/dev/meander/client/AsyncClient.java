@@ -49,7 +49,6 @@ import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Origin;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
 import dev.meander.wire.BeginRestore;
@@ -276,8 +275,7 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Answer> search(Search search) {
         return checked(() -> {
             SearchSpec spec = search.specWithCursor();
-            return call((scope, done) -> Searches.ifSupported(
-                    scope, spec, () -> Searches.whole(scope, spec, found -> done.accept(new Answer(found)))));
+            return call((scope, done) -> Searches.whole(scope, spec, found -> done.accept(new Answer(found))));
         });
     }
 
@@ -285,8 +283,7 @@ public final class AsyncClient implements AutoCloseable {
     public Pages<Answer> stream(Search search) {
         try {
             SearchSpec spec = search.specWithCursor();
-            return pages((scope, pages) ->
-                    Searches.ifSupported(scope, spec, () -> Searches.stream(scope, spec, pages, Answer::new)));
+            return pages((scope, pages) -> Searches.stream(scope, spec, pages, Answer::new));
         } catch (MeanderException e) {
             return pages((scope, pages) -> scope.fail(e));
         }
@@ -322,8 +319,7 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> count(Search search) {
         return checked(() -> {
             SearchSpec spec = search.specWithCursor();
-            return call((scope, done) ->
-                    Searches.ifSupported(scope, spec, () -> Searches.count(scope, spec, done::accept)));
+            return call((scope, done) -> Searches.count(scope, spec, done::accept));
         });
     }
 
@@ -361,20 +357,9 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Whether any item of these layers (none means all) has a geometry. */
     public CompletableFuture<Boolean> anyIsShape(Collection<String> layers) {
-        return this.<Integer>call((scope, done) ->
-                        AwaitMap.forVersion(scope, () -> done.accept(scope.cluster.feed.clusterVersion())))
-                .thenCompose(version -> {
-                    CompletableFuture<Boolean> found = new CompletableFuture<>();
-                    if (version < Protocol.SINCE_0_7) {
-                        found.complete(false);
-                    } else {
-                        seek(
-                                export(layers, 0, 1, Export.Sieve.rare(Filter.ANY_OUTLINE)),
-                                item -> item.geometry() != null,
-                                found);
-                    }
-                    return found;
-                });
+        CompletableFuture<Boolean> found = new CompletableFuture<>();
+        seek(export(layers, 0, 1, Export.Sieve.rare(Filter.ANY_OUTLINE)), item -> item.geometry() != null, found);
+        return found;
     }
 
     private static void seek(Pages<List<Item>> pages, Predicate<Item> wanted, CompletableFuture<Boolean> found) {
@@ -459,17 +444,17 @@ public final class AsyncClient implements AutoCloseable {
         return call((scope, done) -> new LayerDrop(scope, loops, layer, number, done::accept).start());
     }
 
-    /** For Meander's own modules. Below cluster version 5 it has no clock. */
+    /** For Meander's own modules. */
     public CompletableFuture<HomeSurvey> survey() {
-        return call((scope, done) -> AwaitMap.forVersion(scope, () -> {
+        return call((scope, done) -> {
             LocateRequest question = LocateRequest.newBuilder()
                     .setCountItems(true)
-                    .setSurvey(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)
+                    .setSurvey(true)
                     .build();
             List<LocateReply> homes = new ArrayList<>();
             new HomeTour(scope, question, (start, reply) -> homes.add(reply), () -> done.accept(HomeSurvey.of(homes)))
                     .start();
-        }));
+        });
     }
 
     private CompletableFuture<Long> fence(BeginRestore step) {

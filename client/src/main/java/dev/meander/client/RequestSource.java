@@ -15,10 +15,6 @@ public interface RequestSource {
     /** The caller had sent the request by this time. */
     long beganNanos();
 
-    /**
-     * Whether to stop trying, since the caller is known to have gone.
-     *
-     * @param fenced false while the cluster is too old to know of fences
-     */
-    boolean isAbandoned(boolean fenced);
+    /** Whether to stop trying, since the caller is known to have gone. */
+    boolean isAbandoned();
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Circle;
-import dev.meander.protocol.Version4Rows;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.WireItem;
 import java.util.ArrayList;
@@ -29,7 +28,7 @@ class ChunkTest {
             List<WireItem> items = items(random);
             QueryReply.Builder reply = QueryReply.newBuilder();
             FakeStore.addRows(reply, items, true);
-            List<Chunk> chunks = Chunk.of((seed % 2 == 0 ? reply : Version4Rows.toPacks(reply)).build());
+            List<Chunk> chunks = Chunk.of(reply.build());
             BitSet leftOut = BitSet.valueOf(new long[] {random.nextLong() >>> random.nextInt(Long.SIZE)})
                     .get(0, items.size());
             List<Chunk> rest = new ArrayList<>();

@@ -7,7 +7,6 @@ import static dev.meander.wire.Message.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.time.Duration;
@@ -27,15 +26,6 @@ class TracingTest {
         assertThat(requests())
                 .hasSizeGreaterThan(5)
                 .allMatch(request -> request.getRequestIdsList().equals(List.of("r-1")));
-    }
-
-    @Test
-    void serversThatWouldRefuseTheFieldAreNotSentIt() {
-        servers().forEach(server -> server.clusterVersion = Protocol.SINCE_0_7 - 1);
-
-        callInEveryWay(cluster.client().forRequest("r-1"));
-
-        assertThat(requests()).hasSizeGreaterThan(5).allMatch(request -> request.getRequestIdsCount() == 0);
     }
 
     @Test

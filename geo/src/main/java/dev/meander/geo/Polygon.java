@@ -34,10 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class Polygon implements Area {
     public static final int MAX_VERTICES = 32_000;
 
-    /** The sender of such a polygon has chosen the ranges for another shape, so no answer would be right. */
-    public static final String MISREAD_BY_OLD_CLIENTS =
-            "a client or gateway of 0.6.0 takes this polygon for another shape than a flat map shows; upgrade it";
-
     /** See {@link #crowding}. The check for crossings looks at each pair of such edges. */
     private static final int MAX_CROWDING = 2000;
 
@@ -179,7 +175,7 @@ public final class Polygon implements Area {
         }
         List<List<List<Position>>> parts = decodeParts(ByteBuffer.wrap(encoded));
         if (addedVertices(parts) > 0) {
-            throw new IllegalArgumentException(MISREAD_BY_OLD_CLIENTS);
+            throw new IllegalArgumentException("an encoded polygon has no edge across the whole map");
         }
         return new Polygon(parts);
     }

@@ -200,10 +200,7 @@ final class Rings {
         return StrictMath.atan2(point.getZ() + 0.0, Math.abs(point.getX()));
     }
 
-    /**
-     * Whether the ring is the larger of its sides, and no cut shows that. A client or server of 0.6.0 takes the smaller
-     * side then.
-     */
+    /** Whether the ring is the larger of its sides, and no cut shows that. */
     static boolean isLargeAndUncut(List<Position> given) {
         List<Position> ring = FlatMap.snapped(given);
         if (!(Math.abs(FlatMap.area(ring)) > 2 * Math.PI + EQUAL_AREAS)) {

@@ -1,7 +1,6 @@
 package dev.meander.net;
 
 import com.google.protobuf.ByteString;
-import dev.meander.wire.LayerRows;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
 import io.netty.buffer.ByteBuf;
@@ -15,10 +14,10 @@ final class Samples {
     static Message rows(long call, int bytes) {
         byte[] rows = new byte[bytes];
         new Random(call).nextBytes(rows);
-        LayerRows.Builder layer = LayerRows.newBuilder().setLayer("bikes").setPacks(ByteString.copyFrom(rows));
+
         return Message.newBuilder()
                 .setCall(call)
-                .setQueryReply(QueryReply.newBuilder().addLayers(layer))
+                .setQueryReply(QueryReply.newBuilder().setRowGroups(ByteString.copyFrom(rows)))
                 .build();
     }
 

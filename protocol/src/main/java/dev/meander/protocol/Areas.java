@@ -80,9 +80,7 @@ public final class Areas {
             case CORRIDOR -> corridor(request.getCorridor());
             case SHAPE_NOT_SET -> null;
         };
-        if (shape instanceof Polygon polygon && polygon.hasLargeUncutRing() && !request.getLargeUncutRing()) {
-            throw new IllegalArgumentException(Polygon.MISREAD_BY_OLD_CLIENTS);
-        }
+
         if (shape != null && !request.hasRadiusM()) {
             return shape;
         }

@@ -62,12 +62,8 @@ public final class ChangeRecords {
                 : of(request).stream().map(ChangeRecord::toWire).toList();
     }
 
-    /** Gives a request its steps, in the form of that cluster version. */
-    public static StepRequest.Builder put(StepRequest.Builder request, List<ChangeRecord> steps, int clusterVersion) {
-        if (clusterVersion < Protocol.SINCE_0_7) {
-            steps.forEach(step -> request.addSteps(step.toWire()));
-            return request;
-        }
+    /** Gives a request its steps. */
+    public static StepRequest.Builder put(StepRequest.Builder request, List<ChangeRecord> steps) {
         byte[] records = new byte[size(steps)];
         copy(steps, records, 0);
         return request.setRecords(UnsafeByteOperations.unsafeWrap(records));

@@ -217,7 +217,7 @@ public final class HistoryRecord {
         return wall > 0 && wall < MAX_WALL_MICROS ? wall : version();
     }
 
-    /** As 0.6.0 reads it. */
+    /** A drop loses its wall time, and any other record stays as it is. */
     public HistoryRecord withoutDropTime() {
         return kind() == Kind.DROP ? drop(time, span(), layer(), version(), foundItems(), 0) : this;
     }

@@ -16,8 +16,6 @@ public enum Protocol {
      */
     public static final int SINCE_0_8 = 6;
 
-    public static final int SINCE_0_7 = 5;
-
     public final String label;
 
     @SuppressWarnings("ImmutableEnumChecker") // A record of two numbers.

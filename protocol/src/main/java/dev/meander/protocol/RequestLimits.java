@@ -28,9 +28,6 @@ public final class RequestLimits {
     public static final int MAX_KEY_BYTES = 128;
 
     public static final String KEY_RULE = "a request key is 1 to " + MAX_KEY_BYTES + " bytes";
-    public static final String KEYS_NEED_UPGRADE = "request keys need servers of 0.7.0, and then `meander upgrade`";
-
-    public static final String SHAPES_NEED_UPGRADE = "shapes need servers of 0.7.0, and then `meander upgrade`";
 
     /** That one write's {@code inside} and {@code outside} may name together. */
     public static final int MAX_ZONE_LAYERS = 16;

@@ -127,7 +127,7 @@ public final class StepBundle {
                     .setKey(Wire.of(call.steps().get(0).key()));
             messages.add(message.toBuilder()
                     .setCall(message.getCall() + 1 + messages.size())
-                    .setStep(ChangeRecords.put(request, call.steps(), Protocol.SINCE_0_7))
+                    .setStep(ChangeRecords.put(request, call.steps()))
                     .build());
         }
         for (Answer each : answers(message.getStepReply())) {

@@ -26,7 +26,7 @@ class AreasTest {
         QueryRequest.Builder request = request(ring);
         assertThat(Areas.read(request).contains(0, 0)).isTrue();
         assertThat(Areas.read(request).contains(80, 0)).isFalse();
-        assertThat(request.getLargeUncutRing()).as("0.6.0 reads it alike").isFalse();
+        assertThat(request.getLargeUncutRing()).isFalse();
     }
 
     @Test
@@ -39,18 +39,16 @@ class AreasTest {
         assertThat(new SpanSet(Areas.read(request).covering()).contains(onCut)).isTrue();
         assertThat(Areas.read(request).contains(0, 0)).isTrue();
         assertThat(Areas.read(request).contains(70, 180)).isFalse();
-        assertThat(request.getLargeUncutRing()).as("0.6.0 reads it alike").isFalse();
+        assertThat(request.getLargeUncutRing()).isFalse();
     }
 
     @Test
-    void aLargeUncutRingIsReadOnlyForAClientThatTookItsLargerSide() {
+    void aLargeUncutRingIsItsLargerSide() {
         List<Position> ring = parallel(-70, -150, 150);
         ring.addAll(parallel(70, 150, -150));
         QueryRequest.Builder request = request(ring);
         assertThat(Areas.read(request).contains(0, 0)).isTrue();
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> Areas.read(request.clearLargeUncutRing()))
-                .withMessageContaining("upgrade it");
+        assertThat(request.getLargeUncutRing()).as("0.7.0 needs to be told").isTrue();
     }
 
     @Test
@@ -63,7 +61,7 @@ class AreasTest {
         ring.forEach(vertex -> asGiven.putDouble(vertex.lat()).putDouble(vertex.lon()));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Areas.read(request(ring).setPolygon(ByteString.copyFrom(asGiven.array()))))
-                .withMessageContaining("upgrade it");
+                .withMessageContaining("across the whole map");
     }
 
     private static QueryRequest.Builder request(List<Position> ring) {

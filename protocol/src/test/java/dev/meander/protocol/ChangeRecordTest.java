@@ -10,8 +10,6 @@ import dev.meander.wire.Patch;
 import dev.meander.wire.StepRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeRecordTest {
     private static final ItemName NAME = ItemName.of("vélos".getBytes(UTF_8), "b1".getBytes(UTF_8));
@@ -68,26 +66,25 @@ class ChangeRecordTest {
                 .containsAll(Change.getDescriptor().getFields());
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Protocol.SINCE_0_7 - 1, Protocol.SINCE_0_7})
-    void everyKindOfChangeComesBackFromARequest(int version) throws Exception {
-        StepRequest sent = request(CHANGES, version);
-        assertThat(sent.getRecords().isEmpty()).isEqualTo(version < Protocol.SINCE_0_7);
-        assertThat(ChangeRecords.toWire(StepRequest.parseFrom(sent.toByteArray())))
-                .isEqualTo(CHANGES);
+    @Test
+    void everyKindOfChangeComesBackFromARequestAndFromAnOldLog() throws Exception {
+        StepRequest old = StepRequest.newBuilder().addAllSteps(CHANGES).build();
+        for (StepRequest sent : List.of(request(CHANGES), old)) {
+            assertThat(ChangeRecords.toWire(StepRequest.parseFrom(sent.toByteArray())))
+                    .isEqualTo(CHANGES);
+        }
     }
 
     @Test
     void aRecordEndsInTheRowThatTheGroundStores() {
-        ChangeRecord put =
-                ChangeRecords.of(request(CHANGES, Protocol.SINCE_0_7)).get(0);
+        ChangeRecord put = ChangeRecords.of(request(CHANGES)).get(0);
         assertThat(put.row()).isEqualTo(Rows.of(NAME, -0.0, 2.5, 7, text("red"), text("fields")));
         assertThat(put.name()).isEqualTo(NAME);
     }
 
     @Test
     void aRecordThatIsCutShortAnywhereIsRefused() {
-        ByteString whole = request(CHANGES.subList(0, 1), Protocol.SINCE_0_7).getRecords();
+        ByteString whole = request(CHANGES.subList(0, 1)).getRecords();
         for (int size = 1; size < whole.size(); size++) {
             StepRequest.Builder cut = StepRequest.newBuilder().setRecords(whole.substring(0, size));
             assertThatIllegalArgumentException().isThrownBy(() -> ChangeRecords.of(cut));
@@ -96,18 +93,16 @@ class ChangeRecordTest {
 
     @Test
     void aFlagOfALaterReleaseIsRefused() {
-        byte[] record =
-                request(CHANGES.subList(0, 1), Protocol.SINCE_0_7).getRecords().toByteArray();
+        byte[] record = request(CHANGES.subList(0, 1)).getRecords().toByteArray();
         record[6] = 1;
         StepRequest.Builder later = StepRequest.newBuilder().setRecords(ByteString.copyFrom(record));
         assertThatIllegalArgumentException().isThrownBy(() -> ChangeRecords.of(later));
     }
 
-    private static StepRequest request(List<Change> changes, int version) {
+    private static StepRequest request(List<Change> changes) {
         return ChangeRecords.put(
                         StepRequest.newBuilder(),
-                        changes.stream().map(ChangeRecord::of).toList(),
-                        version)
+                        changes.stream().map(ChangeRecord::of).toList())
                 .build();
     }
 

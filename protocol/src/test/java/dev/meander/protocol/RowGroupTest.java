@@ -4,10 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.meander.wire.LayerRows;
-import dev.meander.wire.QueryReply;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RowGroupTest {
-    /** What release 0.6.0 made of {@link #RELEASED_ROWS}. */
-    private static final String RELEASED_PACK =
-            "AycABAAAAAE0MzMzM5NHQGdmZmZmZibAwwGYKBdlBgCX/wQABgwOD2Jpa2WZmZmZmXmZmZmZmZk+fm5mZmZmZoZmZmZmZmbBgZGZ"
-                    + "mZmZmXmZmZmZmZk/fm83MGI5ZTRhMWMtNTJmNy00ZDNlLTlhNjAtN2MxZDJlM2Y0YTViODEDAAAAAAAAAAEAAAAkl7vrBgAGABEA"
-                    + "BGZyZWUBAW4EAAAAAAAABEA=";
-
-    private static final List<byte[]> RELEASED_ROWS = List.of(
-            row("bike7", 48.1, -11.5, 1_800_000_000_000_001L, 3, Map.of("free", true)),
-            row("bike0b9e4a1c-52f7-4d3e-9a60-7c1d2e3f4a5b", 48.2, -11.4, 1_800_000_000_000_900L, 0, Map.of()),
-            row("bike81", 48.1, -11.5, 1_800_000_000_000_002L, 1, Map.of("n", 2.5)));
 
     private final Random random = new Random(1);
 
@@ -52,29 +39,6 @@ class RowGroupTest {
             byte[] back = new byte[Rows.HEADER_BYTES + id.length()];
             assertThat(Rows.unpackHead(head, 0, back, 0)).isEqualTo(back.length);
             assertThat(row).startsWith(back);
-        }
-    }
-
-    @Test
-    void aPackOfTheLastReleaseIsRead() {
-        QueryReply reply = QueryReply.newBuilder()
-                .addLayers(LayerRows.newBuilder()
-                        .setLayer("l")
-                        .setPacks(ByteString.copyFrom(Base64.getDecoder().decode(RELEASED_PACK))))
-                .build();
-        assertThat(rowsOf(Version4Rows.toRowGroups(reply).getRowGroups())).containsExactlyElementsOf(RELEASED_ROWS);
-    }
-
-    @Test
-    void groupsSurviveALinkOfTheLastRelease() {
-        for (int trial = 0; trial < 500; trial++) {
-            QueryReply reply = QueryReply.newBuilder()
-                    .setRowGroups(ByteString.copyFrom(RowGroup.of("a", someRows()))
-                            .concat(ByteString.copyFrom(RowGroup.of("b", someRows()))))
-                    .build();
-            QueryReply sent = Version4Rows.toPacks(reply.toBuilder()).build();
-            assertThat(sent.getRowGroups()).isEmpty();
-            assertThat(Version4Rows.toRowGroups(sent)).isEqualTo(reply);
         }
     }
 

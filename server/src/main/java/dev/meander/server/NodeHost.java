@@ -242,9 +242,7 @@ final class NodeHost implements Host {
 
     @Override
     public void addFigures(Report.Builder report) {
-        if (services.version().current() >= Protocol.SINCE_0_7) {
-            figures.accept(report);
-        }
+        figures.accept(report);
     }
 
     @Override

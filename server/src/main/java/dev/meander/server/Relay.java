@@ -5,7 +5,6 @@ import static dev.meander.server.base.Counters.Event.CALLS_RELAYED;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -78,14 +77,13 @@ final class Relay {
         if (body.hasWrite() && granted != null) {
             body.getWriteBuilder().clearGrantLayers().addAllGrantLayers(granted);
         }
-        if (services.version().current() >= Protocol.SINCE_0_7) {
-            body.setTimeoutMs(reply.ticket().millisLeft(services.loop().nanos()));
-            body.addAllRequestIds(request.getRequestIdsList());
-            body.setGrant(
-                    body.hasQuery() || body.hasFetch() || body.hasLocate()
-                            ? reply.ticket().grant()
-                            : "");
-        }
+
+        body.setTimeoutMs(reply.ticket().millisLeft(services.loop().nanos()));
+        body.addAllRequestIds(request.getRequestIdsList());
+        body.setGrant(
+                body.hasQuery() || body.hasFetch() || body.hasLocate()
+                        ? reply.ticket().grant()
+                        : "");
         int size = CALL_BYTES + request.getSerializedSize();
         if (size > Link.MAX_MESSAGE_BYTES) {
             // With this server's own fields it might not fit a frame, which would close a link that others' calls

@@ -36,7 +36,7 @@ class BusyItemScenarioTest {
         }
 
         @Override
-        public boolean isAbandoned(boolean fenced) {
+        public boolean isAbandoned() {
             return true;
         }
     }

@@ -46,7 +46,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed through what happens to ranges and servers. {@code Stage.finish} holds each follower to its promises. */
@@ -660,11 +659,11 @@ class FeedScenarioTest {
         assertThat(watchers).allMatch(Watcher::hasExpired);
     }
 
-    /** The cursor is behind the restored clocks, unless it has seen them leap. At version 4 it has no milestone. */
+    /** The cursor is behind the restored clocks, unless it has seen them leap. */
     @ParameterizedTest
-    @CsvSource({"false, 4", "true, 4", "false, 5", "true, 5"})
-    void andDisksThatWereCopiedAtOneInstantWithoutABarrier(boolean leap, int version) {
-        Stage stage = inTwoCities(Stage.atVersion(version, 25, 3, Map.of()));
+    @ValueSource(booleans = {false, true})
+    void andDisksThatWereCopiedAtOneInstantWithoutABarrier(boolean leap) {
+        Stage stage = inTwoCities(new Stage(25, 3, Map.of()));
         Follower early = follow(stage, false);
         Follower late = follow(stage, false);
         Watcher watcher = watchAll(stage);
@@ -725,10 +724,17 @@ class FeedScenarioTest {
 
     @Test
     void aCursorFromBeforeTheUpgradeGoesOnAndIsThenEndedByARestore() {
-        Stage stage = Stage.atVersion(4, 35, 3, Map.of());
+        Stage stage = Stage.atVersion(Rollout.OLD.newest(), 35, 3, Map.of());
+        // As in the cursors of 0.6.0.
+        stage.cluster.network.setCensor(message -> message.hasHistoryReply()
+                ? message.toBuilder()
+                        .setHistoryReply(message.getHistoryReply().toBuilder().clearMilestone())
+                        .build()
+                : message);
         Follower follower = follow(stage, false);
         stage.put(bike(0), PARIS);
         assertThat(follower.catchUp()).isNull();
+        stage.cluster.network.setCensor(message -> message);
         upgrade(stage);
         List<Boolean> milestones = new ArrayList<>();
         var _ = stage.cluster.network.tap(

@@ -302,16 +302,6 @@ class LookupScenarioTest {
         stage.finish();
     }
 
-    @Test
-    void indexesAreRefusedUntilTheClusterIsUpgraded() {
-        Stage stage = Stage.atVersion(4, 1, 3, Map.of());
-        var build = stage.client.client.createIndex("bikes", "s");
-        stage.cluster.await("the call to end", 10, build::isDone);
-
-        assertThat(build.exceptionNow()).hasMessageContaining("meander upgrade");
-        assertThat(errorOf(stage, "u1")).isEqualTo(ErrorCode.INVALID);
-    }
-
     /** West, east and the entries each have a range. */
     private static Stage splitStage(long seed, int servers) {
         Stage stage = new Stage(seed, servers, Map.of());

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
-import dev.meander.client.Search;
 import dev.meander.geo.Key;
-import dev.meander.geo.Position;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
@@ -20,7 +18,6 @@ import dev.meander.sim.load.SimClient.Result;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -109,17 +106,5 @@ class RankedScenarioTest {
                 .map(hit -> hit.item().fields().get("n"))
                 .containsExactly(9.0, 8.0, 7.0);
         stage.finish();
-    }
-
-    @Test
-    void ordersAndRoutesAreRefusedUntilTheClusterIsUpgraded() {
-        Stage stage = Stage.atVersion(4, 1, 3, Map.of());
-        var best =
-                stage.client.client.search(Search.circle(1, 2, 3).orderBy("n").limit(1));
-        var along = stage.client.client.count(Search.along(List.of(new Position(1, 2), new Position(3, 4)), 5));
-        stage.cluster.await("both to end", 10, () -> best.isDone() && along.isDone());
-
-        assertThat(best.exceptionNow()).hasMessageContaining("meander upgrade");
-        assertThat(along.exceptionNow()).hasMessageContaining("meander upgrade");
     }
 }

@@ -11,7 +11,6 @@ import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.home.state.KeySegment;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
@@ -267,17 +266,6 @@ class RequestKeyScenarioTest {
         assertThat(first(Write.patch("lockers", "l0").add("taken", 0)).fields()).containsEntry("taken", 2.0);
         stage.world.runFor(120 * SECONDS);
         assertThat(repeat(booking(0, "new")).fields()).containsEntry("taken", 3.0);
-    }
-
-    @Test
-    void beforeTheUpgradeAKeyIsRefusedAndSpoilsNoOtherWrite() {
-        use(Stage.atVersion(Protocol.SINCE_0_7 - 1, 1, 3, Map.of()));
-
-        List<Outcome> outcomes =
-                await(second.client.batch(List.of(booking(0, "k"), Write.put("lockers", "l0", 1, 2, new byte[0]))));
-
-        assertThat(outcomes.getFirst().error()).hasMessageContaining("meander upgrade");
-        assertThat(outcomes.getLast().saved()).isTrue();
     }
 
     private void assertReplayed(List<Write> writes, List<Outcome> outcomes) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Search;
-import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
@@ -107,19 +106,6 @@ class ShapeScenarioTest {
         new Operator(stage.cluster).recover();
         assertThat(found(stage)).containsExactly(1, 1, 1, 1, 1, 0, 0, 0);
         stage.finish();
-    }
-
-    @Test
-    void shapesAreRefusedUntilTheClusterIsUpgraded() {
-        Stage stage = Stage.atVersion(4, 1, 3, Map.of());
-        stage.put(Stage.bike(1), PLACES.getFirst());
-        var lookup = stage.client.client.containing(Search.point(1, 2));
-        var put = stage.client.client.write(
-                Write.put("bikes", "b", 1, 2, new byte[0]).inside("zones"));
-        stage.cluster.await("both to end", 10, () -> lookup.isDone() && put.isDone());
-
-        assertThat(lookup.exceptionNow()).hasMessageContaining("meander upgrade");
-        assertThat(put.exceptionNow()).hasMessageContaining("meander upgrade");
     }
 
     private static Edit shape(double west, double east) {

@@ -11,7 +11,6 @@ import dev.meander.client.RequestSource;
 import dev.meander.client.Write;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.RedisGateway.Caller;
 import dev.meander.sim.check.Name;
@@ -46,7 +45,7 @@ class WriteFenceScenarioTest {
 
     private record Source(long connection, long fenceNanos, long beganNanos) implements RequestSource {
         @Override
-        public boolean isAbandoned(boolean fenced) {
+        public boolean isAbandoned() {
             return false;
         }
     }
@@ -530,25 +529,6 @@ class WriteFenceScenarioTest {
 
         assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
         assertThat(held).hasSize(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"ZREM bikes old", "DEL bikes"})
-    void beforeTheUpgradeNoWriteFromAPauseIsMade(String waiting) {
-        stage = Stage.atVersion(Protocol.SINCE_0_7 - 1, 1, 3, Map.of());
-        slow = stage.cluster.addClient(options -> options);
-        gateway = new RedisGateway(stage, slow.loop, slow.client);
-        caller = gateway.connect();
-        caller.call("GEOADD bikes 1 1 old");
-        slow.loop.pause();
-        stage.world.runFor(2 * SECONDS);
-        slow.loop.resume();
-
-        assertThat(caller.call(waiting).getFirst())
-                .startsWith("-ERR unavailable")
-                .contains("paused");
-        stage.world.runFor(SECONDS);
-        assertThat(caller.call(waiting)).containsExactly(":1");
     }
 
     @Test

@@ -26,7 +26,6 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
-import dev.meander.protocol.RequestLimits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,10 +139,10 @@ public final class Clients implements AutoCloseable {
         return failed;
     }
 
-    /** Before the upgrade, and for some minutes after a recovery. Either way this try has changed nothing. */
+    /** For some minutes after a recovery. This try has changed nothing. */
     private static boolean takesNoKeys(MeanderException failure) {
         String message = String.valueOf(failure.getMessage());
-        return message.contains(RequestLimits.KEYS_NEED_UPGRADE) || message.contains("a recovery may have lost");
+        return message.contains("a recovery may have lost");
     }
 
     /** Of a saved put with a request key. It is not recorded as a write, so the judge finds any effect unexplained. */
@@ -194,16 +193,6 @@ public final class Clients implements AutoCloseable {
                         .mapToInt(row -> recorder.number(judged.apply(row.copy())))
                         .toArray();
         recorder.add(new Read(query, new Call(Role.LOAD, false, start, end, 0, Event.OK, ""), copies, 0, 0, null));
-    }
-
-    /** Whether it takes shapes and indexes. */
-    boolean isUpgraded(String layer) {
-        try {
-            patient.containing(layer, World.STADIUM);
-            return true;
-        } catch (MeanderException e) {
-            return !String.valueOf(e.getMessage()).contains(RequestLimits.SHAPES_NEED_UPGRADE);
-        }
     }
 
     /** Now and then as the condition of a write. */

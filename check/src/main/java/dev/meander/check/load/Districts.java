@@ -28,16 +28,14 @@ final class Districts {
     }
 
     void start(Crew crew, double rate) {
-        if (clients.isUpgraded(layer)) {
-            // These never change, and take in all of their towns but a hole.
-            Tasks.atOnce(World.TOWNS, town -> {
-                Polygon outline = Polygon.random(town, 3 * World.TOWN_METERS, new SplittableRandom(town.hashCode()));
-                Change put = clients.change(layer + "/town" + World.TOWNS.indexOf(town), town);
-                clients.write(put.with(Extras.shape(outline)), Role.LOAD);
-            });
-            crew.hire(ZONES, 0.2 * rate, this::redraw);
-            crew.hire(LOOKERS, 0.8 * rate, (i, random) -> clients.lookUp(layer, World.inTown(i, random), random));
-        }
+        // These never change, and take in all of their towns but a hole.
+        Tasks.atOnce(World.TOWNS, town -> {
+            Polygon outline = Polygon.random(town, 3 * World.TOWN_METERS, new SplittableRandom(town.hashCode()));
+            Change put = clients.change(layer + "/town" + World.TOWNS.indexOf(town), town);
+            clients.write(put.with(Extras.shape(outline)), Role.LOAD);
+        });
+        crew.hire(ZONES, 0.2 * rate, this::redraw);
+        crew.hire(LOOKERS, 0.8 * rate, (i, random) -> clients.lookUp(layer, World.inTown(i, random), random));
     }
 
     /** One in ten becomes a plain item or goes. */

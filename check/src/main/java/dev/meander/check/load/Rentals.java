@@ -32,18 +32,16 @@ final class Rentals {
     }
 
     void start(Crew crew, double rate) {
-        if (clients.isUpgraded(layer)) {
-            Tasks.atOnce(IntStream.range(0, PARKED).boxed().toList(), i -> {
-                Change put = clients.change(layer + "/p" + i, World.TOWNS.get(i % World.TOWNS.size()));
-                clients.write(put.with(fieldsOf(i % RIDERS)), Role.LOAD);
-            });
-            crew.hire(RIDDEN, 0.5 * rate, this::ride);
-            crew.hire(LOOKERS, 0.3 * rate, (_, random) -> lookUp(random.nextInt(RIDERS), random));
-            crew.repeat(0.3, _ -> {
-                ridersIndexed = ridersIndexed || clients.index(layer, "rider", true);
-                teamsIndexed ^= clients.index(layer, "team", !teamsIndexed);
-            });
-        }
+        Tasks.atOnce(IntStream.range(0, PARKED).boxed().toList(), i -> {
+            Change put = clients.change(layer + "/p" + i, World.TOWNS.get(i % World.TOWNS.size()));
+            clients.write(put.with(fieldsOf(i % RIDERS)), Role.LOAD);
+        });
+        crew.hire(RIDDEN, 0.5 * rate, this::ride);
+        crew.hire(LOOKERS, 0.3 * rate, (_, random) -> lookUp(random.nextInt(RIDERS), random));
+        crew.repeat(0.3, _ -> {
+            ridersIndexed = ridersIndexed || clients.index(layer, "rider", true);
+            teamsIndexed ^= clients.index(layer, "team", !teamsIndexed);
+        });
     }
 
     /** Two in three keep their rider, and one in twenty goes. */

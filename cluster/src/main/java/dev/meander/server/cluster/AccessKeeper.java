@@ -1,6 +1,5 @@
 package dev.meander.server.cluster;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
 import static java.util.Objects.requireNonNull;
@@ -8,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.geo.Key;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.AccessGrant;
 import dev.meander.wire.AccessReply;
@@ -107,17 +105,9 @@ final class AccessKeeper {
                     ControlReply.newBuilder().setAccess(AccessReply.newBuilder().addAllShares(shares))));
         } else if (request.hasReplacement()) {
             try {
-                checkArgument(
-                        host.version().current() >= Protocol.SINCE_0_7
-                                || AccessGrants.all(request.getReplacement()).stream()
-                                        .noneMatch(AccessGrant::hasLimits),
-                        "a grant can have limits only after `meander upgrade`");
+
                 AccessGrants.check(request.getReplacement());
-                checkArgument(
-                        host.version().current() >= Protocol.SINCE_0_7
-                                || AccessGrants.all(request.getReplacement()).stream()
-                                        .allMatch(grant -> grant.getEndsS() == 0),
-                        "a grant can have an end only after `meander upgrade`");
+
             } catch (IllegalArgumentException e) {
                 reply.accept(failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
                 return;

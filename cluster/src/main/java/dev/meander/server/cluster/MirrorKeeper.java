@@ -7,7 +7,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.KeptVersions;
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
@@ -26,10 +25,7 @@ final class MirrorKeeper {
         MirrorStep.Builder step = asked.toBuilder();
         MirrorState.Builder state = step.getStateBuilder().setEpoch(lastRecovery(host));
         long sourceClock = state.getProgress().getSourceClock();
-        if (host.version().current() < Protocol.SINCE_0_7) {
-            reply.accept(failed(Failure.Code.INVALID, "a standby needs cluster version 5; run `meander upgrade`"));
-            return;
-        }
+
         if (Math.min(sourceClock, state.getNumber()) < 0
                 || Math.max(sourceClock, state.getNumber()) >= KeptVersions.LIMIT) {
             reply.accept(failed(Failure.Code.INVALID, "no clock has such a reading"));

@@ -3,7 +3,6 @@ package dev.meander.server.cluster;
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
@@ -52,9 +51,7 @@ final class NamedReaders {
     }
 
     private @Nullable Message refusal(NamedReader reader) {
-        if (host.version().current() < Protocol.SINCE_0_7) {
-            return failed(Failure.Code.INVALID, "this needs cluster version 5; run `meander upgrade`");
-        }
+
         if (!NAME.matcher(reader.getName()).matches() || reader.getTime() < 0 || reader.getCompleteUntilMs() < 0) {
             return failed(
                     Failure.Code.INVALID,

@@ -192,7 +192,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** The request that the message being {@linkplain #offer offered} completes. All changes of items are made on behalf of one. */
     public final RequestSource request() {
         InputAge.Sent sent = valve.sipSent();
-        return new Request(number, sent.afterNanos(), sent.beforeNanos(), age, worker.polls());
+        return new Request(number, sent.afterNanos(), sent.beforeNanos(), age);
     }
 
     /** Answers what has been read, then closes. */

@@ -10,18 +10,12 @@ import java.util.Arrays;
 public final class Polls {
     private static final long BEAT_NANOS = 10_000_000;
 
-    /** A gap between beats that counts as a pause, for a cluster without fences. */
-    private static final long PAUSE_NANOS = 1_000_000_000;
-
     private final Loop loop;
 
     /** The loop polls between any two beats. One poll may be cut short, by a signal or by too many sockets, so the oldest counts. */
     private final long[] beats = new long[3];
 
-    /** Other threads ask for pauses. It is written last. */
-    private volatile long latest;
-
-    private long resumed;
+    private long latest;
 
     /** From the loop. */
     public Polls(Loop loop) {
@@ -33,7 +27,7 @@ public final class Polls {
 
     private void beat() {
         long now = loop.nanos();
-        resumed = now - latest() >= PAUSE_NANOS ? now : resumed;
+
         System.arraycopy(beats, 1, beats, 0, beats.length - 1);
         beats[beats.length - 1] = now;
         latest = now;
@@ -53,9 +47,5 @@ public final class Polls {
     /** A time before the task that now runs began, however long the loop has stood still in it. */
     long latest() {
         return latest;
-    }
-
-    boolean hasPausedSince(long nanos) {
-        return loop.nanos() - latest >= PAUSE_NANOS || resumed > nanos;
     }
 }

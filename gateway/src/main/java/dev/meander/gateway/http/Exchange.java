@@ -150,7 +150,7 @@ final class Exchange {
 
     /** Whether long work for it may as well end. */
     boolean hasHungUp() {
-        return !connection.channel.isActive() || requireNonNull(source).isAbandoned(true);
+        return !connection.channel.isActive() || requireNonNull(source).isAbandoned();
     }
 
     Target target() {

@@ -3,7 +3,6 @@ package dev.meander.server.drop;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.IndexEntries;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.state.FieldIndexes;
@@ -94,9 +93,7 @@ final class IndexKeeper {
 
     /** Runs the task later, or says why not. */
     private @Nullable Failure change(String layer, IndexChange change, Runnable then) {
-        if (services.version().current() < Protocol.SINCE_0_7) {
-            return Wire.failure(Failure.Code.UNAVAILABLE, "this server has yet to hear of the cluster's upgrade");
-        }
+
         try {
             Attributes.checkName(change.getField());
         } catch (IllegalArgumentException e) {

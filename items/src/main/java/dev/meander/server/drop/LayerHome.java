@@ -3,7 +3,6 @@ package dev.meander.server.drop;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.state.HomeState;
@@ -45,7 +44,7 @@ record LayerHome(
                 .setLayer(layer)
                 .setId(services.loop().random().nextLong())
                 .setStamp(nextStamp())
-                .setCaller(services.version().current() >= Protocol.SINCE_0_7 ? caller : 0)
+                .setCaller(caller)
                 .setCloses(isUpgraded())
                 .build();
     }

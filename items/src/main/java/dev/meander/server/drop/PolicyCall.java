@@ -1,7 +1,6 @@
 package dev.meander.server.drop;
 
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.home.state.LayerPolicies;
 import dev.meander.wire.Command;
@@ -35,9 +34,7 @@ record PolicyCall(LayerHome home, PolicyRequest request, Consumer<Message.Builde
     }
 
     private @Nullable Failure whyNoChange() {
-        if (home.services().version().current() < Protocol.SINCE_0_7) {
-            return Wire.failure(Failure.Code.INVALID, "policies need cluster version 5; run `meander upgrade`");
-        }
+
         if (home.layer().equals(LayerNames.RESTORE)) {
             return Wire.failure(Failure.Code.INVALID, "the layer " + LayerNames.RESTORE + " is for restores alone");
         }

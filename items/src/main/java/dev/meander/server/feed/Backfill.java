@@ -8,7 +8,6 @@ import com.google.common.collect.Sets;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -178,7 +177,7 @@ final class Backfill {
                 .setPast(true)
                 .setThinned(layers == 0)
                 .setDepartures(true)
-                .setDropTimes(services.version().current() >= Protocol.SINCE_0_7)
+                .setDropTimes(true)
                 .setHomes(Wire.of(Span.HOMES))
                 .setAfter(asked.getFirst().after())
                 .setUntil(asked.stream()

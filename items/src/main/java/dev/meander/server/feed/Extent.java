@@ -6,7 +6,6 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.SpanSums;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -178,10 +177,8 @@ final class Extent {
         undone |= request.getCheckMilestone() != 0
                 && replica.state().history().mayLack(request.getCheckMilestone(), part);
         answering = replica;
-        if (services.version().current() >= Protocol.SINCE_0_7) {
-            reply.setMilestone(
-                    Math.max(reply.getMilestone(), replica.state().history().lastEntry()));
-        }
+        reply.setMilestone(
+                Math.max(reply.getMilestone(), replica.state().history().lastEntry()));
         if (isFirst() || last <= request.getAfter()) {
             return;
         }

@@ -137,7 +137,7 @@ final class HistoryScan {
             HistoryRecord record = new HistoryRecord(bytes, at);
             if (record.time() <= through && filter.wants(record) && !isRepeat(record)) {
                 HistoryRecord kept = new HistoryRecord(bytes, at);
-                wanted.add(request.getDropTimes() ? kept : kept.withoutDropTime());
+                wanted.add(kept);
             }
             at += record.length();
         }

@@ -2,7 +2,6 @@ package dev.meander.server.feed;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
@@ -199,9 +198,7 @@ public final class HistoryService {
                 attempt();
             });
             Runnable lost = () -> end(Wire.failed(Failure.Code.UNAVAILABLE, "the range cannot log a milestone now"));
-            if (services.version().current() < Protocol.SINCE_0_7
-                    || obstacle != null
-                    || !leader.propose(MILESTONE, logged, lost)) {
+            if (obstacle != null || !leader.propose(MILESTONE, logged, lost)) {
                 lost.run();
             }
         }

@@ -315,10 +315,7 @@ public final class StepService {
                     }
                 }
             }
-            StepRequest.Builder all = ChangeRecords.put(
-                    StepRequest.newBuilder().setKeepDeparted(true),
-                    steps,
-                    services.version().current());
+            StepRequest.Builder all = ChangeRecords.put(StepRequest.newBuilder().setKeepDeparted(true), steps);
             stageNanos = services.loop().nanos();
             if (!leader.propose(Command.newBuilder().setSteps(all).build(), this, this)) {
                 run();

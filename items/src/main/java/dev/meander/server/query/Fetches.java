@@ -5,7 +5,6 @@ import static dev.meander.server.base.Counters.Event.FETCHES;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Version4Shapes;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.Replicas;
@@ -73,7 +72,7 @@ final class Fetches {
             if (request.getWithoutValues() && fetched.hasDeparted()) {
                 fetched.getDepartedBuilder().clearValue();
             }
-            Version4Shapes.judge(request, place, fetched);
+
             Fetched result = fetched.build();
             reply.addResults(result);
             bytes += result.getSerializedSize();

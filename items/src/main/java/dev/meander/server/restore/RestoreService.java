@@ -5,7 +5,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
@@ -79,11 +78,7 @@ public record RestoreService(Services services, Replicas replicas) {
         if (Utf8.encodedLength(request.getLayer()) > ItemName.MAX_LAYER_BYTES) {
             return Wire.failure(Failure.Code.INVALID, "no restore can be of this layer");
         }
-        if ((request.getEnds() || !request.getLayer().isEmpty())
-                && services.version().current() < Protocol.SINCE_0_7) {
-            return Wire.failure(
-                    Failure.Code.INVALID, "the restore of one layer needs cluster version 5; run `meander upgrade`");
-        }
+
         return RestoreFence.whyUnfit(request.getNumber(), services);
     }
 }

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 
 /**
  * Times what a follower does for a short move, from the bytes of its two entries to the changed rows, on one thread. A tenth of
- * the moves are of a thousand busy items. Arguments: the cluster version, the items, and the sizes of entries to try.
+ * the moves are of a thousand busy items. Arguments: the items, and the sizes of entries to try.
  */
 public final class ApplyBenchmark {
     private static final int HOMES = 12;
@@ -43,7 +43,6 @@ public final class ApplyBenchmark {
     private static final int WRITES_PER_CHECKPOINT = 20_000;
     private static final long MICROS_PER_WRITE = 25;
 
-    private final int version;
     private final SplittableRandom random = new SplittableRandom(1);
     private final ByteString value = ByteString.copyFrom(new byte[100]);
     private final double[] lats;
@@ -86,8 +85,7 @@ public final class ApplyBenchmark {
         }
     }
 
-    private ApplyBenchmark(int version, int items) {
-        this.version = version;
+    private ApplyBenchmark(int items) {
         lats = random.doubles(items, 48, 49).toArray();
         lons = random.doubles(items, 2, 3).toArray();
         long[] cells = IntStream.range(0, items)
@@ -115,11 +113,11 @@ public final class ApplyBenchmark {
     }
 
     public static void main(String[] arguments) {
-        int items = Integer.parseInt(arguments[1]);
-        ApplyBenchmark benchmark = new ApplyBenchmark(Integer.parseInt(arguments[0]), items);
+        int items = Integer.parseInt(arguments[0]);
+        ApplyBenchmark benchmark = new ApplyBenchmark(items);
         IntStream.range(0, items).forEach(item -> benchmark.move(item, 16));
         benchmark.moveMany(1);
-        for (int i = 2; i < arguments.length; i++) {
+        for (int i = 1; i < arguments.length; i++) {
             System.out.println(arguments[i] + " an entry: " + benchmark.moveMany(Integer.parseInt(arguments[i])));
         }
     }
@@ -160,18 +158,12 @@ public final class ApplyBenchmark {
     private void log(Home home, int perEntry) {
         HomeBatch.Builder batch = HomeBatch.newBuilder().setClock(clock).setNamesBases(true);
         for (long done : home.done) {
-            if (version >= 5) {
-                batch.addDoneVersions(done);
-            } else {
-                batch.addDoneBuilder().setVersion(done);
-            }
+            batch.addDoneVersions(done);
         }
         home.writes.forEach(write -> batch.addWrites(write).addCells(Geo.cell(write.getLat(), write.getLon())));
-        if (version >= 5) {
-            batch.setRecords(WriteRecords.join(WriteRecords.of(batch.build())))
-                    .clearWrites()
-                    .clearCells();
-        }
+        batch.setRecords(WriteRecords.join(WriteRecords.of(batch.build())))
+                .clearWrites()
+                .clearCells();
         home.done.clear();
         home.writes.clear();
         home.items.clear();
@@ -191,7 +183,7 @@ public final class ApplyBenchmark {
         ground.steps.add(step);
         if (ground.steps.size() >= perEntry) {
             StepRequest.Builder request =
-                    ChangeRecords.put(StepRequest.newBuilder().setKeepDeparted(true), ground.steps, version);
+                    ChangeRecords.put(StepRequest.newBuilder().setKeepDeparted(true), ground.steps);
             var _ = onGround.apply(ground.state, Command.newBuilder().setSteps(request));
             ground.steps.clear();
         }

@@ -9,7 +9,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -207,9 +206,7 @@ final class LeaderRequests {
             request.getSteps().getStepsList().stream()
                     .filter(step -> step.hasShapeStep() || span.contains(StepService.keyOf(step)))
                     // A recovery makes all pieces of shapes anew at its end, and has all indexes built anew.
-                    .map(step -> services.version().current() < Protocol.SINCE_0_7
-                            ? step
-                            : step.toBuilder().setSpread(true).clearGuard().build())
+                    .map(step -> step.toBuilder().setSpread(true).clearGuard().build())
                     .forEach(steps::addSteps);
             propose(
                     Command.newBuilder()
@@ -250,7 +247,7 @@ final class LeaderRequests {
                 // A home that has gone back has lost receipts, so it cannot tell an older write from a repeat.
                 mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : highestLeftOut(mend));
                 mend.setSetBack(replica.descriptor().getRevived());
-                mend.setDoubtsKeys(mend.getSetBack() && services.version().current() >= Protocol.SINCE_0_7);
+                mend.setDoubtsKeys(mend.getSetBack());
                 propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)), _ -> {});
             }
         }

@@ -2,9 +2,6 @@ package dev.meander.server.base;
 
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
-import dev.meander.protocol.Protocol;
-import dev.meander.protocol.Version4Rows;
-import dev.meander.protocol.Version4Shapes;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -49,12 +46,7 @@ public record Caller(
 
     @Override
     public void accept(Message.Builder reply) {
-        if (reply.hasQueryReply() && link.version() < Protocol.SINCE_0_7) {
-            Version4Rows.toPacks(reply.getQueryReplyBuilder());
-        }
-        if (link.version() < Protocol.SINCE_0_7 && version >= Protocol.SINCE_0_7) {
-            Version4Shapes.hide(reply);
-        }
+
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));
         if (reply.getRelayTo() == 0) {

@@ -4,7 +4,6 @@ import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.raft.Message;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Median;
@@ -15,7 +14,6 @@ import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.lease.Quiescence;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
-import dev.meander.wire.ReaderReport;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -167,16 +165,8 @@ public final class Peers {
     /** The reader of this range tells its leader's server how far it has applied the log. */
     public void sendApplied(long node, long range, long reader, long term, long index) {
         Peer peer = get(node);
-        PeerBatch.Builder batch = batch(peer, Urgency.ROUND);
-        if (hasFrames()) {
-            Frames.writeApplied(range, reader, term, index, peer.frame);
-        } else {
-            batch.addReports(ReaderReport.newBuilder()
-                    .setRange(range)
-                    .setFrom(reader)
-                    .setTerm(term)
-                    .setApplied(index));
-        }
+        var _ = batch(peer, Urgency.ROUND);
+        Frames.writeApplied(range, reader, term, index, peer.frame);
     }
 
     /** Only while {@link #hasFrames}. */
@@ -198,19 +188,10 @@ public final class Peers {
         });
     }
 
-    /** Whether all servers can read frames, and so streams. */
-    public boolean hasFrames() {
-        return services.version().current() >= Protocol.SINCE_0_7;
-    }
-
     public void send(Message message, Urgency urgency) {
         Peer peer = get(Ids.nodeOf(message.to));
         PeerBatch.Builder batch = batch(peer, urgency);
-        if (hasFrames()) {
-            Frames.write(message, peer.frame);
-        } else {
-            batch.addRaft(message.toWire());
-        }
+        Frames.write(message, peer.frame);
         peer.share(ticks);
         peer.hasVote |= message.type == RaftMessage.Type.VOTE || message.type == RaftMessage.Type.VOTE_REPLY;
         peer.batchBytes += message.bytes();
@@ -467,7 +448,7 @@ public final class Peers {
                     .setDiskFull(!host.hasRoom())
                     .setLogHangs(host.logHangs())
                     .setStopping(stopping)
-                    .setLoading(hasFrames() && host.isLoading())
+                    .setLoading(host.isLoading())
                     .setStartsMet(services.tokens().startsMet())
                     .setDelayMicros((int) (starvation.delayNanos() / 1000))
                     .setStraggling(starvation.isStraggling());

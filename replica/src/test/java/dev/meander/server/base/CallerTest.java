@@ -4,13 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.CausalClock;
-import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.Protocol;
-import dev.meander.protocol.RowGroup;
-import dev.meander.protocol.Rows;
-import dev.meander.protocol.Version4Rows;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Note;
@@ -38,23 +33,6 @@ class CallerTest {
         assertThat(sent).hasSize(1).isEqualTo(monitored);
         assertThat(sent.getFirst().getCall()).isEqualTo(7);
         assertThat(sent.getFirst().getFailure().getCode()).isEqualTo(Failure.Code.TOO_LARGE);
-    }
-
-    @Test
-    void onlyALinkOfTheLastReleaseGetsItsRowsAsPacks() {
-        ItemName name = ItemName.of(new byte[] {'l'}, new byte[] {'a'});
-        QueryReply rows = QueryReply.newBuilder()
-                .setRowGroups(ByteString.copyFrom(RowGroup.of("l", List.of(Rows.of(name, 1, 2, 3, ByteString.EMPTY)))))
-                .build();
-        List<Message> sent = new ArrayList<>();
-
-        for (int version : List.of(Protocol.SINCE_0_7, Protocol.SINCE_0_7 - 1)) {
-            caller(version, sent, new ArrayList<>()).accept(Message.newBuilder().setQueryReply(rows));
-        }
-
-        assertThat(sent.getFirst().getQueryReply()).isEqualTo(rows);
-        assertThat(sent.getLast().getQueryReply().getRowGroups()).isEmpty();
-        assertThat(Version4Rows.toRowGroups(sent.getLast().getQueryReply())).isEqualTo(rows);
     }
 
     private static Caller caller(int linkVersion, List<Message> sent, List<Message> monitored) {

@@ -136,7 +136,7 @@ public final class SimClient {
 
     private record Request(long connection, long fenceNanos, long beganNanos) implements RequestSource {
         @Override
-        public boolean isAbandoned(boolean fenced) {
+        public boolean isAbandoned() {
             return false;
         }
     }

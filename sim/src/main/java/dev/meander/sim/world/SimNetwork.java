@@ -139,7 +139,7 @@ public final class SimNetwork {
         return () -> taps.remove(tap);
     }
 
-    /** Without them, every search and ping travels as it does to or from a process of 0.6.0. */
+    /** Without them, every search and ping travels as a message, which a tap can read. */
     public void setFlatFrames(boolean flatFrames) {
         this.flatFrames = flatFrames;
     }

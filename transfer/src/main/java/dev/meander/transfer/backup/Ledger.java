@@ -13,7 +13,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -98,11 +97,7 @@ final class Ledger {
 
     /** Fails as {@link #open} would just now, but changes nothing. */
     void probe() {
-        int version = layer.isEmpty() ? 0 : client.status().getClusterVersion();
-        if (version != 0 && version < Protocol.SINCE_0_7) {
-            throw new MeanderException(
-                    ErrorCode.INVALID, "the restore of one layer needs cluster version 5; run `meander upgrade`");
-        }
+
         long items = client.get(LAYER, ID).isPresent() ? 0 : count();
         Item ledger = client.get(LAYER, ID).orElse(null);
         if (ledger == null && items > 0) {

@@ -7,7 +7,6 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.HomeSurvey;
 import dev.meander.client.MeanderException;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.transfer.stream.PatientCalls;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.MirrorProgress;
@@ -50,9 +49,7 @@ public final class Mirror {
 
     private void begin(ClusterStatus from, ClusterStatus to) {
         checkArgument(from.getCluster() != to.getCluster(), "a cluster cannot be its own standby");
-        checkArgument(
-                from.getClusterVersion() >= Protocol.SINCE_0_7,
-                "a mirror needs cluster version 5 in its source; run `meander upgrade` there");
+
         sourceId = from.getCluster();
         reader = "mirror-" + Long.toHexString(to.getCluster());
         calls.note("Mirroring, as the reader " + reader + ".");

@@ -9,7 +9,6 @@ import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Origin;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.StageTimes;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -162,9 +161,8 @@ public final class Scope {
         return this;
     }
 
-    /** What to tell the servers: nothing if they may not know the fields. */
-    public Origin originToName() {
-        return cluster.feed.clusterVersion() >= Protocol.SINCE_0_7 ? origin : Origin.NONE;
+    public Origin origin() {
+        return origin;
     }
 
     public StageTimes<ClientStage> stages() {

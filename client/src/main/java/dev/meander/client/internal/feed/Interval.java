@@ -9,7 +9,6 @@ import dev.meander.client.internal.routing.Peer;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
@@ -92,7 +91,7 @@ final class Interval {
         int share = (int) Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4) / servers;
         return question.toBuilder()
                 .setTimeline(position.getTimeline())
-                .setDropTimes(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)
+                .setDropTimes(true)
                 .setLastRecord(ofAllGround ? position.getLastRecord() : 0)
                 .setUntil(through)
                 .setAtLeast(Math.min(through, question.getAtLeast()))

@@ -2,11 +2,9 @@ package dev.meander.client.internal.read;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.FieldIndex;
-import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.protocol.IndexEntries;
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.IndexChange;
 import dev.meander.wire.IndexReply;
 import dev.meander.wire.IndexRequest;
@@ -57,20 +55,12 @@ public final class IndexCall {
                         .toList()));
     }
 
-    /** A cluster that has yet to be upgraded has no index, and is not asked. */
     static void ask(Scope scope, IndexRequest.Builder request, Trace trace, Consumer<IndexReply> then) {
-        AwaitMap.forVersion(scope, () -> {
-            if (scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7) {
-                Message message = Message.newBuilder().setIndex(request).build();
-                new Locate(scope, IndexEntries.KEEPER, message, reply -> then.accept(reply.getIndexReply()))
-                        .tracedBy(trace)
-                        .resume();
-            } else if (request.hasChange()) {
-                scope.fail(Errors.onLoop(ErrorCode.INVALID, "indexes need cluster version 5; run `meander upgrade`"));
-            } else {
-                then.accept(IndexReply.getDefaultInstance());
-            }
-        });
+
+        Message message = Message.newBuilder().setIndex(request).build();
+        new Locate(scope, IndexEntries.KEEPER, message, reply -> then.accept(reply.getIndexReply()))
+                .tracedBy(trace)
+                .resume();
     }
 
     public void start() {

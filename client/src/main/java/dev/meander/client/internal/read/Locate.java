@@ -12,7 +12,6 @@ import dev.meander.client.internal.routing.Peers;
 import dev.meander.client.internal.routing.Window;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Drop;
 import dev.meander.wire.Failure;
@@ -106,7 +105,7 @@ public final class Locate extends WaitingOperation {
             return;
         }
         RequestSource source = request.hasDrop() ? scope.source() : null;
-        if (source != null && source.isAbandoned(cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)) {
+        if (source != null && source.isAbandoned()) {
             fail(Errors.onLoop(ErrorCode.UNAVAILABLE, Errors.ABANDONED));
             return;
         }
@@ -130,8 +129,8 @@ public final class Locate extends WaitingOperation {
                 trace.asked(peer, false);
             }
             Message.Builder message = request.toBuilder();
-            scope.originToName().addTo(message);
-            if (source != null && peer.clusterVersion >= Protocol.SINCE_0_7) {
+            scope.origin().addTo(message);
+            if (source != null) {
                 Drop.Builder drop =
                         message.getDropBuilder().setFence(cluster.peers.pastClock.at(source.fenceNanos(), peer));
                 drop.setCaller(drop.getStamp() == 0 ? source.connection() : drop.getCaller());

@@ -144,7 +144,7 @@ final class PlainSearch implements Calls.FlatReplies {
         }
         trace.asked(peer, false);
         trace.visited(route);
-        call = cluster.peers.search(peer, request, scope.originToName(), sentNanos, scope.options.timeout(), this);
+        call = cluster.peers.search(peer, request, scope.origin(), sentNanos, scope.options.timeout(), this);
         Peer warming = cluster.replicas.mirror(route, peer);
         if (warming != null) {
             cluster.peers.sendCopy(warming, Message.newBuilder().setQuery(request));

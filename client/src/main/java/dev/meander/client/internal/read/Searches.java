@@ -1,14 +1,10 @@
 package dev.meander.client.internal.read;
 
-import dev.meander.client.ErrorCode;
-import dev.meander.client.internal.call.AwaitMap;
-import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Corridor;
 import dev.meander.geo.Geo;
-import dev.meander.protocol.Protocol;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -23,24 +19,6 @@ public final class Searches {
     private static final int FEW_EDGES = 200;
 
     private Searches() {}
-
-    /** Runs the task once the servers are known to have all that the search needs, or else fails. */
-    public static void ifSupported(Scope scope, SearchSpec search, Runnable task) {
-        if (!search.isRanked()) {
-            task.run();
-            return;
-        }
-        AwaitMap.forVersion(scope, () -> {
-            if (scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7) {
-                task.run();
-            } else {
-                scope.fail(
-                        Errors.onLoop(
-                                ErrorCode.INVALID,
-                                "a search with an order or along a route needs servers of 0.7.0; upgrade them, and run 'meander upgrade'"));
-            }
-        });
-    }
 
     public static void whole(Scope scope, SearchSpec search, Consumer<Found> onFound) {
         if (search.criteria.order() != null && !search.attributes) {

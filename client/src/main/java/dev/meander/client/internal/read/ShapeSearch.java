@@ -1,12 +1,9 @@
 package dev.meander.client.internal.read;
 
-import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.ReadResult;
 import dev.meander.client.Shapes;
-import dev.meander.client.internal.call.AwaitMap;
-import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Geometry;
@@ -15,8 +12,6 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Outlines;
-import dev.meander.protocol.Protocol;
-import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import java.util.ArrayList;
@@ -47,13 +42,7 @@ public final class ShapeSearch {
     }
 
     public void start() {
-        AwaitMap.forVersion(scope, () -> {
-            if (scope.cluster.feed.clusterVersion() < Protocol.SINCE_0_7) {
-                scope.fail(Errors.onLoop(ErrorCode.INVALID, RequestLimits.SHAPES_NEED_UPGRADE));
-            } else {
-                PlainSearch.run(scope, search, trace, this::take, this::query);
-            }
-        });
+        PlainSearch.run(scope, search, trace, this::take, this::query);
     }
 
     private Query query() {

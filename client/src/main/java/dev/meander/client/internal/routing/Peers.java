@@ -7,7 +7,6 @@ import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Origin;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.WholeAnswer;
 import dev.meander.protocol.Wire;
@@ -136,7 +135,7 @@ public final class Peers {
             long timeoutNanos,
             Calls.FlatReplies onReply) {
         sentRead(peer, true, query == null, sent);
-        int timeoutMs = query == null ? 0 : timeoutMs(peer, timeoutNanos);
+        int timeoutMs = query == null ? 0 : timeoutMs(timeoutNanos);
         return reads.call(
                 peer.server.getAddress(), query, timeoutMs, origin, sent + timeoutNanos, new Calls.FlatReplies() {
                     @Override
@@ -428,17 +427,17 @@ public final class Peers {
     }
 
     /** Tells the server not to begin the request once this time has passed. */
-    public static void setTimeout(Peer peer, Message.Builder request, long nanos) {
-        request.setTimeoutMs(timeoutMs(peer, nanos));
+    public static void setTimeout(Message.Builder request, long nanos) {
+        request.setTimeoutMs(timeoutMs(nanos));
     }
 
-    private static int timeoutMs(Peer peer, long nanos) {
-        return peer.clusterVersion >= Protocol.SINCE_0_7 ? (int) Math.max(1, nanos / 1_000_000) : 0;
+    private static int timeoutMs(long nanos) {
+        return (int) Math.max(1, nanos / 1_000_000);
     }
 
     private void send(Peer peer, Calls direct, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         if (request.getTimeoutMs() == 0 && !request.hasPing()) {
-            setTimeout(peer, request, timeoutNanos);
+            setTimeout(request, timeoutNanos);
         }
         if (peer.relay == null) {
             direct.call(peer.server.getAddress(), request, timeoutNanos, onReply);

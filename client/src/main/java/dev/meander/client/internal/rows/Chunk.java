@@ -8,7 +8,6 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
-import dev.meander.protocol.Version4Rows;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.WireItem;
 import java.util.ArrayList;
@@ -35,7 +34,7 @@ public final class Chunk {
     }
 
     public static List<Chunk> of(QueryReply reply) {
-        return of(Version4Rows.toRowGroups(reply).getRowGroups());
+        return of(reply.getRowGroups());
     }
 
     public static List<Chunk> of(ByteString groups) {

@@ -258,7 +258,7 @@ final class Lanes {
             PendingWrite pending = queue.first();
             if (pending.done
                     || pending.deadlineNanos <= now
-                    || pending.isAbandoned(peer.clusterVersion)
+                    || pending.isAbandoned()
                     || !route.span().contains(pending.homeKey())) {
                 owner.reconsider(pending);
             } else if (peer.equals(pending.heldBy)) {

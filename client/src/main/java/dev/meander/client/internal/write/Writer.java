@@ -14,8 +14,6 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
-import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
@@ -160,8 +158,8 @@ public final class Writer implements Lanes.Owner {
         Route route = cluster.map.route(pending.homeKey());
         if (closed) {
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.CLOSED);
-        } else if (pending.isAbandoned(cluster.feed.clusterVersion())) {
-            PendingWrite awaited = pending.unfold(put -> !put.hasLostCaller(cluster.feed.clusterVersion()));
+        } else if (pending.isAbandoned()) {
+            PendingWrite awaited = pending.unfold(put -> !put.hasLostCaller());
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.ABANDONED);
             if (awaited != null) {
                 release(awaited);
@@ -177,20 +175,12 @@ public final class Writer implements Lanes.Owner {
             } else {
                 delayed.add(pending);
             }
-        } else if (!pending.write.extras.key().isEmpty() && isBeforeKeys()) {
-            order.fail(pending, ErrorCode.INVALID, RequestLimits.KEYS_NEED_UPGRADE);
-        } else if (pending.write.involvesShapes() && isBeforeKeys()) {
-            order.fail(pending, ErrorCode.INVALID, RequestLimits.SHAPES_NEED_UPGRADE);
+
         } else if (pending.tour != null) {
             tour(pending, pending.tour, route, now);
         } else {
             lanes.add(pending, route, now);
         }
-    }
-
-    /** An older server would refuse all writes that came with such a one. */
-    private boolean isBeforeKeys() {
-        return cluster.feed.clusterVersion() < Protocol.SINCE_0_7;
     }
 
     /** A write sent to a server that has just died or frozen would be in doubt, when it could have been refused. */

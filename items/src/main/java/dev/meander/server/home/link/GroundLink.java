@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ChangeRecords;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.StepAnswer;
 import dev.meander.protocol.StepBundle;
 import dev.meander.protocol.Wire;
@@ -181,15 +180,14 @@ final class GroundLink implements Detour.Traveller {
                     request.getTimeMs() != 0
                             ? request.getTimeMs()
                             : services.clusterTime().millis());
-            awaited.put(
-                    send(ChangeRecords.put(request, steps, services.version().current()), stepBytes), onReply);
+            awaited.put(send(ChangeRecords.put(request, steps), stepBytes), onReply);
         }
         caller.flushSoon(this);
     }
 
     /** A relay passes on one call and its one reply. */
     boolean takesBundles() {
-        return detour.isDirect() && services.version().current() >= Protocol.SINCE_0_7;
+        return detour.isDirect();
     }
 
     /** It goes with this flush, so it needs {@link #room}. */

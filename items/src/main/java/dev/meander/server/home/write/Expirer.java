@@ -1,7 +1,6 @@
 package dev.meander.server.home.write;
 
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.wire.Write;
 import java.util.Comparator;
@@ -71,7 +70,7 @@ final class Expirer {
                     .setName(name.toWire())
                     .setDelete(true)
                     .setBackground(true)
-                    .setCaller(home.services.version().current() >= Protocol.SINCE_0_7 ? CALLER : 0)
+                    .setCaller(CALLER)
                     .build();
             home.submit(new HomeLeader.Request(name, delete, HomeLeader.Terms.NONE, result -> running.remove(name)));
         }

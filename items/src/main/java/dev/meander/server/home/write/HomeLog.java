@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.WriteRecord;
 import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.Overload;
@@ -227,31 +226,18 @@ final class HomeLog {
                 leadership.recordWrite(itemWrite.name.homeKey());
             }
         }
-        if (isFlat()) {
-            batch.setRecords(WriteRecords.join(records));
-        } else {
-            writes.forEach(
-                    each -> batch.addWrites(each.write()).addCells(each.cell).addInspected(each.inspected));
-        }
+        batch.setRecords(WriteRecords.join(records));
         home.time.addTo(batch, records);
         home.keyed.addTo(batch);
         proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));
         propose(batch, result -> logged(again, writes, (Decision[]) result));
     }
 
-    private boolean isFlat() {
-        return home.services.version().current() >= Protocol.SINCE_0_7;
-    }
-
     private HomeBatch.Builder newBatch() {
         HomeBatch.Builder batch =
                 HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDonePacked(donePacked);
         for (int i = 0; i < doneCount; i++) {
-            if (isFlat()) {
-                batch.addDoneVersions(done[i]);
-            } else {
-                batch.addDoneBuilder().setVersion(done[i]);
-            }
+            batch.addDoneVersions(done[i]);
         }
         doneCount = 0;
         donePacked.clear();

@@ -12,7 +12,6 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Outlines;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
@@ -301,14 +300,7 @@ public final class WriteService {
         if (write.getClient() <= 0 || write.getCaller() < 0) {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id above 0");
         }
-        if ((write.getCaller() != 0
-                        || write.getKeptVersion() != 0
-                        || !write.getKey().isEmpty()
-                        || marked
-                        || ShapeWrites.hasZones(write))
-                && services.version().current() < Protocol.SINCE_0_7) {
-            return Wire.failure(Failure.Code.NOT_SENT, "this server has yet to hear of the cluster's upgrade");
-        }
+
         if (Integer.toUnsignedLong(write.getFolded()) > RequestLimits.MAX_FOLDED) {
             return Wire.failure(
                     Failure.Code.INVALID, "a write stands for at most " + RequestLimits.MAX_FOLDED + " earlier puts");

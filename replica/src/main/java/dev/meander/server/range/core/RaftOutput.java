@@ -217,7 +217,6 @@ final class RaftOutput implements Output, StreamHost {
     private boolean mayJoin() {
         host.stir(replica);
         return isActive()
-                && peers.hasFrames()
                 && !replica.isQuarantined()
                 && (replica.kind() == RangeKind.HOME || replica.changingState().resident());
     }

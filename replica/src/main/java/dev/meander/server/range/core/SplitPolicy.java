@@ -9,7 +9,6 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Rate;
 import dev.meander.server.base.Services;
@@ -132,7 +131,7 @@ public final class SplitPolicy {
                 .setRepeatedMicros((float) repeated(readMicros))
                 .setHotReadMicros((float) range.policy().hotReadMicros())
                 .setUnmeasured(!isMeasured(services.loop().nanos()));
-        if (heat >= FOCUSED_HEAT && services.version().current() >= Protocol.SINCE_0_7) {
+        if (heat >= FOCUSED_HEAT) {
             describeFocus(load, range.policy().heat(loadWrites(), 0) >= heat / 2);
         }
     }

@@ -1,7 +1,6 @@
 package dev.meander.server.range.history;
 
 import dev.meander.protocol.CausalClock;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -89,10 +88,8 @@ public final class HistoryLeader {
         HistoryMark.Builder mark = command.getHistory().toBuilder()
                 .setTime(clock.now())
                 .setStart(wanted)
-                .setThorough(true);
-        if (services.version().current() >= Protocol.SINCE_0_7) {
-            mark.setWallUs(services.loop().wallMicros());
-        }
+                .setThorough(true)
+                .setWallUs(services.loop().wallMicros());
         long now = services.loop().nanos();
         if (replica.descriptor().hasMerge() || range.hasReaders()) {
             // Nobody here knows which of the neighbour's layers are being read. A named reader needs them all.
