@@ -50,6 +50,13 @@ final class MirrorCommands {
                 description = "The admin folder of that cluster. Default: that of --credentials.")
         private @Nullable Path credentials;
 
+        @Option(
+                names = "--accept-recovery",
+                paramLabel = "NUMBER",
+                description =
+                        "Go on after this recovery of the source, and delete what that has lost. A mirror that stops prints the number.")
+        private long acceptedRecovery;
+
         @Override
         public Integer call() {
             checkArgument(
@@ -67,7 +74,7 @@ final class MirrorCommands {
                         loop,
                         text -> terminal()
                                 .say(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + Terminal.visible(text)));
-                new Mirror(calls, source.async(), standby.async()).start();
+                new Mirror(calls, source.async(), standby.async(), acceptedRecovery).start();
                 calls.ended().join();
             }
             return Exit.OK;

@@ -20,6 +20,7 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.feed.GridCount;
 import dev.meander.client.internal.read.Export;
+import dev.meander.client.internal.read.ExportTime;
 import dev.meander.client.internal.read.FieldLookup;
 import dev.meander.client.internal.read.Get;
 import dev.meander.client.internal.read.HomeTour;
@@ -38,6 +39,7 @@ import dev.meander.client.internal.write.Layout;
 import dev.meander.client.internal.write.SingleWrite;
 import dev.meander.client.internal.write.WriteSpec;
 import dev.meander.geo.Circle;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.Tile;
 import dev.meander.protocol.AccessGrants;
@@ -49,6 +51,7 @@ import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Origin;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
 import dev.meander.wire.BeginRestore;
@@ -66,6 +69,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -74,6 +78,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -452,9 +457,30 @@ public final class AsyncClient implements AutoCloseable {
                     .setSurvey(true)
                     .build();
             List<LocateReply> homes = new ArrayList<>();
-            new HomeTour(scope, question, (start, reply) -> homes.add(reply), () -> done.accept(HomeSurvey.of(homes)))
+            LongSupplier now = () -> scope.cluster.loop.nanos() / 1_000_000;
+            LongSummaryStatistics leads = new LongSummaryStatistics();
+            BiConsumer<Key, LocateReply> onReply = (start, reply) -> {
+                homes.add(reply);
+                leads.accept(ExportTime.of(scope, reply).getAsLong() - now.getAsLong());
+            };
+            new HomeTour(
+                            scope,
+                            question,
+                            onReply,
+                            () -> done.accept(HomeSurvey.of(homes, now.getAsLong() + leads.getMin())))
                     .start();
         });
+    }
+
+    /** For Meander's own modules: as this client has last heard it. */
+    public CompletableFuture<Integer> clusterVersion() {
+        return call(
+                (scope, done) -> AwaitMap.forVersion(scope, () -> done.accept(scope.cluster.feed.clusterVersion())));
+    }
+
+    /** For Meander's own modules: the highest epoch in this client's map, once that is whole. */
+    public CompletableFuture<Long> lastRecovery() {
+        return call((scope, done) -> new AwaitMap(scope, () -> done.accept(scope.cluster.map.lastRecovery())).resume());
     }
 
     private CompletableFuture<Long> fence(BeginRestore step) {
@@ -584,7 +610,12 @@ public final class AsyncClient implements AutoCloseable {
 
     /** For {@code meander archive}: as {@link #changes}, with the changes as they are stored. */
     public CompletableFuture<RecordPage> records(Feed feed) {
-        return checked(() -> call(feed.pollRecords()));
+        return checked(() -> call(feed.pollRecords(false)));
+    }
+
+    /** For {@code meander mirror} only, from cluster version 6: likewise, of a standby whose first copy may not be whole. */
+    public CompletableFuture<RecordPage> recordsAsMirror(Feed feed) {
+        return checked(() -> call(feed.pollRecords(true)));
     }
 
     /**
@@ -594,7 +625,13 @@ public final class AsyncClient implements AutoCloseable {
      * @param completeUntilMillis for the status: the wall time up to which it has a whole copy, or 0
      */
     public CompletableFuture<Void> holdRecords(String reader, long after, long completeUntilMillis) {
-        return tell(NamedReader.newBuilder().setName(reader).setTime(after).setCompleteUntilMs(completeUntilMillis));
+        NamedReader.Builder hold =
+                NamedReader.newBuilder().setName(reader).setTime(after).setCompleteUntilMs(completeUntilMillis);
+        return this.<NamedReader.Builder>call((scope, done) -> done.accept(
+                        scope.cluster.feed.clusterVersion() < Protocol.SINCE_0_8
+                                ? hold
+                                : hold.setLagMs(scope.cluster.loop.wallMicros() / 1000 - completeUntilMillis)))
+                .thenCompose(this::tell);
     }
 
     /** Ends {@link #holdRecords}. */

@@ -158,8 +158,9 @@ public final class Feed {
         return Poll.of(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait, itemized);
     }
 
-    BiConsumer<Scope, Consumer<RecordPage>> pollRecords() {
-        return Poll.ofRecords(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait);
+    BiConsumer<Scope, Consumer<RecordPage>> pollRecords(boolean forMirror) {
+        return Poll.ofRecords(
+                spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait, forMirror);
     }
 
     private Feed in(Area area) {

@@ -8,12 +8,19 @@ import java.util.List;
  *
  * @param records those of a snapshot have the time 0
  * @param cluster the cluster's id
+ * @param epoch the cursor expires at any recovery of ground that is later than this one
  * @param time the cursor stands for all records up to this causal time
  * @param newest no change that was acknowledged before the call has a later causal time; 0 while a snapshot goes on
  * @param clusterMillis the present in the cluster time, in which rows have their deadlines
  */
 public record RecordPage(
-        List<HistoryRecord> records, String cursor, long cluster, long time, long newest, long clusterMillis) {
+        List<HistoryRecord> records,
+        String cursor,
+        long cluster,
+        long epoch,
+        long time,
+        long newest,
+        long clusterMillis) {
     /** The item of a put, with the time that it had left at this cluster time. */
     public static Item item(HistoryRecord put, long clusterMillis) {
         return Item.ofStored(put.name(), put.row(), clusterMillis);

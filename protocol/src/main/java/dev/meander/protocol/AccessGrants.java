@@ -48,6 +48,9 @@ public final class AccessGrants {
     /** For how long the control range may be silent before other servers are asked, and how often they then are. */
     public static final Duration COMPARISON = Duration.ofSeconds(2);
 
+    /** Of a table's revision, below its epoch. */
+    public static final int CHANGE_BITS = 24;
+
     private static final Duration MAX_TERM = Duration.ofDays(3650);
     private static final long REPORT_NANOS = 200_000_000;
     private static final int MAX_GRANTS = 1000;
@@ -92,6 +95,11 @@ public final class AccessGrants {
             check(grant);
             checkArgument(seen.add(grant.getName()) && seen.add(grant.getDigest()), "two grants share a name or token");
         }
+    }
+
+    /** That of the control range which gave it. A recovery raises it, and leaves no grant. */
+    public static long epochOf(AccessTable table) {
+        return table.getRevision() >>> CHANGE_BITS;
     }
 
     /** With those that have ended. */

@@ -448,4 +448,12 @@ public final class ClusterMap {
         routesByNode.values().forEach(held -> held.remove(route));
         return tree.without(route);
     }
+
+    /** The highest epoch of any range. */
+    public long lastRecovery() {
+        return routes(new Span(Key.FIRST, Key.END)).stream()
+                .mapToLong(route -> Ids.epochOf(route.generation()))
+                .max()
+                .orElse(0);
+    }
 }

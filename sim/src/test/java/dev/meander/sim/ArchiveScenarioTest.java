@@ -16,8 +16,12 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.Archivist;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.transfer.archive.Archiver;
+import dev.meander.transfer.stream.Batch;
+import dev.meander.transfer.stream.PatientCalls;
+import dev.meander.transfer.stream.StreamReader;
 import dev.meander.wire.ClusterStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -217,5 +221,49 @@ class ArchiveScenarioTest {
         assertThat(until).isLessThanOrEqualTo(scene.wallMillis());
         assertThat(scene.archive.restore(until)).hasSize(BIKES + 1);
         assertThat(scene.archive.restore(first)).hasSize(BIKES);
+    }
+
+    @Test
+    void noNewChainBeginsUntilTheSinkHasSavedTheGap() {
+        Stage stage = new Stage(1, 3, Map.of("history.retention-ms", "2000"));
+        String cursor =
+                call(stage, client -> client.records(Feed.ofAllLayers())).join().cursor();
+        for (int i = 0; i < 100; i++) {
+            stage.put(bike(0), stage.town.place());
+            stage.world.runFor(100 * MILLIS);
+        }
+        List<Runnable> gaps = new ArrayList<>();
+        List<Batch> batches = new ArrayList<>();
+        StreamReader.Sink sink = new StreamReader.Sink() {
+            @Override
+            public void take(Batch batch, Runnable saved) {
+                batches.add(batch);
+            }
+
+            @Override
+            public void gap(String cause, Runnable saved) {
+                gaps.add(saved);
+            }
+
+            @Override
+            public long needsAfter() {
+                return 0;
+            }
+
+            @Override
+            public long completeUntilMillis() {
+                return 0;
+            }
+        };
+        PatientCalls calls = new PatientCalls(stage.client.loop, _ -> {});
+        calls.begin(() -> new StreamReader(calls, stage.client.client, "slow", Feed.ofAllLayers(), Duration.ZERO, sink)
+                .read(cursor));
+        stage.world.runFor(5 * SECONDS);
+        assertThat(gaps).hasSize(1);
+        assertThat(batches).isEmpty();
+
+        gaps.getFirst().run();
+        stage.world.runFor(5 * SECONDS);
+        assertThat(batches).hasSize(1);
     }
 }

@@ -7,6 +7,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
@@ -25,6 +26,7 @@ import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
 import dev.meander.client.Write;
 import dev.meander.protocol.KeptVersions;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
@@ -32,9 +34,11 @@ import dev.meander.sim.cluster.StandbyRegion;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.Workload;
 import dev.meander.sim.world.World;
+import dev.meander.transfer.Definitions;
 import dev.meander.wire.AccessGrant;
-import dev.meander.wire.AccessRequest;
+import dev.meander.wire.AccessTable;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Failure;
 import dev.meander.wire.MirrorStep;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,6 +55,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MirrorScenarioTest {
     private static final int BIKES = 20;
     private static final Search ALL = Search.circle(1, 2, 21_000_000);
+    private static final ControlRequest READ_MIRROR = ControlRequest.newBuilder()
+            .setMirror(MirrorStep.getDefaultInstance())
+            .build();
+    private static final AccessGrant FLEET = AccessGrant.newBuilder()
+            .setName("fleet")
+            .setDigest(ByteString.copyFrom(new byte[32]))
+            .addLayers("bikes")
+            .addRights(AccessGrant.Right.READ)
+            .build();
 
     private record Scene(Stage source, World world, StandbyRegion standby) {
         static Scene unmirrored(long seed, Map<String, String> settings) {
@@ -76,6 +89,19 @@ class MirrorScenarioTest {
 
         <T> T ask(Function<AsyncClient, CompletableFuture<T>> call) {
             return standby.call(call).join();
+        }
+
+        /** Makes these the source's grants, and gives the mirror time for them. */
+        void grant(AccessGrant... grants) {
+            AccessTable old = call(source, Definitions::readGrants).join();
+            AccessTable next =
+                    AccessTable.newBuilder().addAllGrants(List.of(grants)).build();
+            call(
+                            source,
+                            client -> Definitions.replaceGrants(
+                                    client, old, next, world.random().nextLong()))
+                    .join();
+            world.runFor(2 * SECONDS);
         }
 
         void assertEqual() {
@@ -157,10 +183,8 @@ class MirrorScenarioTest {
     @Test
     void aMirrorThatHasBeenReplacedWritesNothing() {
         Scene scene = Scene.of(1, Map.of());
-        ControlRequest read = ControlRequest.newBuilder()
-                .setMirror(MirrorStep.getDefaultInstance())
-                .build();
-        long first = scene.ask(client -> client.control(read)).getMirror().getNumber();
+        long first =
+                scene.ask(client -> client.control(READ_MIRROR)).getMirror().getNumber();
         scene.standby.killMirrors();
         scene.mirror();
 
@@ -351,33 +375,140 @@ class MirrorScenarioTest {
     @Test
     void aGrantAndItsRevocationAreCopied() {
         Scene scene = Scene.of(1, Map.of());
-        AccessGrant fleet = AccessGrant.newBuilder()
-                .setName("fleet")
-                .setDigest(ByteString.copyFrom(new byte[32]))
-                .addLayers("bikes")
-                .addRights(AccessGrant.Right.READ)
-                .build();
-        long id = 0;
-        for (List<AccessGrant> grants : List.of(List.of(fleet), List.<AccessGrant>of())) {
-            AccessRequest.Builder change = AccessRequest.newBuilder();
-            change.getReplacementBuilder().setReplaces(id).setId(++id).addAllGrants(grants);
-            call(
-                            scene.source,
-                            client -> client.control(ControlRequest.newBuilder()
-                                    .setAccess(change)
-                                    .build()))
-                    .join();
-            scene.world.runFor(2 * SECONDS);
+        scene.grant(FLEET);
+        assertThat(scene.ask(Definitions::readGrants).getGrantsList()).containsExactly(FLEET);
+        scene.grant();
+        assertThat(scene.ask(Definitions::readGrants).getGrantsList()).isEmpty();
+    }
 
-            ControlRequest read = ControlRequest.newBuilder()
-                    .setAccess(AccessRequest.getDefaultInstance())
-                    .build();
-            assertThat(scene.ask(client -> client.control(read))
-                            .getAccess()
-                            .getTable()
-                            .getGrantsList())
-                    .isEqualTo(grants);
+    @Test
+    void afterAGapInItsFirstCopyAStandbyOpensOnlyWithoutTheOldRows() {
+        Scene scene = Scene.unmirrored(1, Map.of("history.mb", "1", "history.held-mb", "2"));
+        long restore = DropScenarios.beginRestore(scene.source);
+        call(scene.source, client -> client.beginRestore(restore, "lockers")).join();
+        var _ = scene.standby.startMirror();
+        scene.standby.cluster.await(
+                "the copy to begin", 30, () -> scene.standby.notes.contains("Making the first copy."));
+        scene.standby.killMirrors();
+        scene.world.runFor(SECONDS);
+        long number =
+                scene.ask(client -> client.control(READ_MIRROR)).getMirror().getNumber();
+        var _ = scene.ask(client ->
+                client.write(Write.put("fair", "stall", 1, 2, new byte[0]).mirrored(number, 1)));
+        call(scene.source, client -> client.endRestore(restore)).join();
+        for (int i = 0; i < 120; i++) {
+            scene.write(Write.put("bikes", bike(1).id(), 1, 2 + i, new byte[50_000]));
+            scene.world.runFor(50 * MILLIS);
         }
+
+        var _ = scene.standby.startMirror();
+        long end = scene.world.now() + 60 * SECONDS;
+        CompletableFuture<Long> count;
+        do {
+            count = scene.standby.call(client -> client.count("fair"));
+        } while (count.isCompletedExceptionally() && scene.world.now() < end);
+        assertThat(count.join()).isZero();
+    }
+
+    @Test
+    void whileAHomeOfTheSourceIsDownARevocationIsCopiedAndTheLagGrows() {
+        Scene scene = Scene.of(1, Map.of());
+        scene.grant(FLEET);
+        scene.source.cluster.network.setCensor(message -> message.hasLocateReply()
+                ? Wire.failed(Failure.Code.UNAVAILABLE, "the home is down").build()
+                : message);
+        scene.world.runFor(10 * SECONDS);
+        scene.grant();
+
+        assertThat(scene.ask(Definitions::readGrants).getGrantsList()).isEmpty();
+        assertThat(scene.ask(AsyncClient::status).getMirror().getLagMs()).isGreaterThan(8000);
+    }
+
+    @Test
+    void aGrantThatTheStandbysWrongClockHasEndedWorksOnceThatIsRight() {
+        Scene scene = Scene.of(1, Map.of());
+        long day = Duration.ofDays(1).toSeconds();
+        AccessGrant grant = FLEET.toBuilder()
+                .setTermS(day)
+                .setEndsS(scene.source.client.computer.wallMicros() / 1_000_000 + day)
+                .build();
+        scene.grant(grant);
+        for (long leap : List.of(2 * day, -2 * day)) {
+            scene.standby.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(leap * SECONDS));
+            scene.world.runFor(5 * SECONDS);
+            scene.standby.catchUp();
+        }
+
+        assertThat(scene.ask(Definitions::readGrants).getGrantsList()).containsExactly(grant);
+    }
+
+    @Test
+    void wallClocksThatAreBehindHideNoLag() {
+        Scene scene = Scene.of(1, Map.of());
+        for (Machine machine : Iterables.concat(scene.source.cluster.machines, scene.standby.cluster.machines)) {
+            machine.computer.jumpWallClock(-3600 * SECONDS);
+        }
+        // The mirror is heard, but gets no further.
+        scene.source.cluster.network.setCensor(message -> message.hasLocateReply()
+                ? Wire.failed(Failure.Code.UNAVAILABLE, "the home is down").build()
+                : message);
+        scene.world.runFor(20 * SECONDS);
+        scene.standby.killMirrors();
+        scene.world.runFor(20 * SECONDS);
+
+        assertThat(scene.ask(AsyncClient::status).getMirror().getLagMs()).isBetween(33_000L, 43_000L);
+        assertThat(call(scene.source, AsyncClient::status).join().getReaders(0).getLagMs())
+                .isBetween(33_000L, 43_000L);
+    }
+
+    @Test
+    void aStandbyIsNoSource() {
+        Scene scene = Scene.of(1, Map.of());
+        CompletableFuture<Void> second = new StandbyRegion(scene.standby.cluster).startMirror();
+        scene.world.runFor(5 * SECONDS);
+
+        assertThat(second.exceptionNow()).hasMessageContaining("itself a standby");
+    }
+
+    /** The server that is left has missed a write, and the control range loses its grants. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatARecoveryOfTheSourceHasLostStaysOnTheStandbyUntilThatIsAccepted(boolean mirrorRuns) {
+        Scene scene = Scene.unmirrored(1, Map.of());
+        CompletableFuture<Void> first = scene.standby.startMirror();
+        List<Machine> servers = scene.source.cluster.machines;
+        scene.standby.catchUp();
+        servers.getFirst().stop(false);
+        scene.world.runFor(5 * SECONDS);
+        scene.write(Write.put("orders", "a", 1, 2, new byte[0]));
+        scene.grant(FLEET);
+        scene.standby.catchUp();
+        if (!mirrorRuns) {
+            scene.standby.killMirrors();
+        }
+        for (Machine lost : servers.subList(1, 3)) {
+            lost.stop(true);
+            lost.wipe();
+        }
+        servers.forEach(Machine::start);
+        scene.world.runFor(10 * SECONDS);
+        var _ = new Operator(scene.source.cluster).recover();
+        scene.world.runFor(10 * SECONDS);
+        long epoch = call(scene.source, AsyncClient::lastRecovery).join();
+        CompletableFuture<Void> second = scene.standby.startMirror(epoch + 1);
+        scene.world.runFor(10 * SECONDS);
+
+        assertThat(first.isCompletedExceptionally()).isEqualTo(mirrorRuns);
+        assertThat(second.exceptionNow()).hasMessageEndingWith("--accept-recovery " + epoch);
+        assertThat(scene.<Long>ask(client -> client.count("orders"))).isOne();
+        assertThat(scene.ask(Definitions::readGrants).getGrantsList()).containsExactly(FLEET);
+
+        var _ = scene.standby.startMirror(epoch);
+        scene.standby.catchUp();
+        scene.standby.killMirrors();
+        scene.mirror();
+        assertThat(scene.<Long>ask(client -> client.count("orders"))).isZero();
+        scene.assertEqual();
     }
 
     private static List<Item> lasting(SimClient client) {

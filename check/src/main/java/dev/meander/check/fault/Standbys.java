@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -24,6 +26,8 @@ public final class Standbys implements AutoCloseable {
 
     /** That time is in whole milliseconds, and is turned into the record's. */
     private static final Duration SLACK = Duration.ofMillis(20);
+
+    private static final Pattern RECOVERY = Pattern.compile("--accept-recovery ([0-9]+)");
 
     private final Rig rig;
     private final Recorder recorder;
@@ -68,8 +72,17 @@ public final class Standbys implements AutoCloseable {
         recorder.expect(DURABLE, "a promotion ended the mirror", last.join() == CONFLICT, lastWords(standby));
     }
 
+    /** A mirror stops at each recovery of its source. It is then started again, as by an operator who accepts the loss. */
     private int mirror(LocalCluster standby, Duration limit) {
-        return Commands.run(standby, limit, "mirror", "--from-cluster=" + rig.cluster.dir());
+        for (String accepted = "0"; ; ) {
+            int code = Commands.run(
+                    standby, limit, "mirror", "--from-cluster=" + rig.cluster.dir(), "--accept-recovery=" + accepted);
+            Matcher recovery = RECOVERY.matcher(lastWords(standby));
+            if (code != CONFLICT || !recovery.find() || recovery.group(1).equals(accepted)) {
+                return code;
+            }
+            accepted = recovery.group(1);
+        }
     }
 
     private static String lastWords(LocalCluster standby) {

@@ -30,7 +30,6 @@ import java.util.function.Predicate;
 
 /** Gives out and replaces the table of grants, on the control range's leader. */
 final class AccessKeeper {
-    private static final int CHANGE_BITS = 24;
     private static final int NOTICE_SHARE = 3;
 
     private final Host host;
@@ -133,7 +132,7 @@ final class AccessKeeper {
     /** Of the table after so many more changes. A recovery leaves an empty one, and raises the epoch. */
     private long revision(int changes) {
         long epoch = Ids.epochOf(requireNonNull(host.map().route(Key.CONTROL)).generation());
-        return Math.max(host.accessTable().getRevision(), epoch << CHANGE_BITS) + changes;
+        return Math.max(host.accessTable().getRevision(), epoch << AccessGrants.CHANGE_BITS) + changes;
     }
 
     private AccessReply.Builder table(AccessRequest request) {

@@ -3,10 +3,8 @@ package dev.meander.server.cluster;
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
 
-import dev.meander.geo.Key;
-import dev.meander.geo.Span;
-import dev.meander.protocol.Ids;
 import dev.meander.protocol.KeptVersions;
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
@@ -22,14 +20,20 @@ final class MirrorKeeper {
 
     /** Even a read is logged, since a deposed leader may not know of a promotion. */
     static void answer(Host host, MirrorStep asked, Consumer<Message> reply) {
-        MirrorStep.Builder step = asked.toBuilder();
-        MirrorState.Builder state = step.getStateBuilder().setEpoch(lastRecovery(host));
+        MirrorStep.Builder step = asked.toBuilder().clearLagMs();
+        MirrorState.Builder state = step.getStateBuilder().setEpoch(host.map().lastRecovery());
         long sourceClock = state.getProgress().getSourceClock();
 
         if (Math.min(sourceClock, state.getNumber()) < 0
                 || Math.max(sourceClock, state.getNumber()) >= KeptVersions.LIMIT) {
             reply.accept(failed(Failure.Code.INVALID, "no clock has such a reading"));
             return;
+        }
+        long now = host.clusterTime().millis();
+        if (host.version().current() < Protocol.SINCE_0_8) {
+            state.clearCompleteUntilClusterMs().getProgressBuilder().clearSourceEpoch();
+        } else {
+            state.setCompleteUntilClusterMs(now - Math.clamp(asked.getLagMs(), 0, now));
         }
         raiseClock(host);
         if (step.getKind() == MirrorStep.Kind.CLAIM || step.getKind() == MirrorStep.Kind.PROMOTE) {
@@ -42,7 +46,8 @@ final class MirrorKeeper {
             raiseClock(host);
             reply.accept(
                     applied
-                            ? answered(ControlReply.newBuilder().setMirror(host.mirror()))
+                            ? answered(ControlReply.newBuilder()
+                                    .setMirror(host.mirror().toBuilder().clearCompleteUntilClusterMs()))
                             : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader"));
         });
     }
@@ -59,10 +64,10 @@ final class MirrorKeeper {
     static void describe(Host host, ClusterStatus.Builder status) {
         MirrorState state = host.mirror();
         if (state.getNumber() != 0 && !state.getPromoted()) {
-            long until = lastRecovery(host) > state.getEpoch()
+            long until = host.map().lastRecovery() > state.getEpoch()
                     ? 0
                     : state.getProgress().getCompleteUntilMs();
-            long lag = NamedReaders.lagMillis(host, until);
+            long lag = NamedReaders.lagMillis(host, until, state.getCompleteUntilClusterMs());
             status.getMirrorBuilder().setCompleteUntilMs(until).setLagMs(lag);
             if (lag > NamedReaders.NOTICED_AFTER.toMillis()) {
                 status.addNotices(Problems.problem(
@@ -70,12 +75,5 @@ final class MirrorKeeper {
                         "See the log of `meander mirror`. If the source is lost, run `meander promote`."));
             }
         }
-    }
-
-    private static long lastRecovery(Host host) {
-        return host.map().routes(new Span(Key.FIRST, Key.END)).stream()
-                .mapToLong(route -> Ids.epochOf(route.generation()))
-                .max()
-                .orElse(0);
     }
 }

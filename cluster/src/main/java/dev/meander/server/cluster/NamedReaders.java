@@ -3,6 +3,7 @@ package dev.meander.server.cluster;
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
 
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
@@ -42,8 +43,14 @@ final class NamedReaders {
             reply.accept(refusal);
             return;
         }
+        long now = host.clusterTime().millis();
         log(
-                reader.toBuilder().setHeardMs(host.clusterTime().millis()),
+                reader.toBuilder()
+                        .setHeardMs(now)
+                        .setLagMs(
+                                host.version().current() < Protocol.SINCE_0_8
+                                        ? 0
+                                        : Math.clamp(reader.getLagMs(), 0, now)),
                 applied -> reply.accept(
                         applied
                                 ? answered(ControlReply.newBuilder())
@@ -87,7 +94,7 @@ final class NamedReaders {
         MirrorKeeper.describe(host, status);
         for (NamedReader reader : host.readers()) {
             long until = reader.getCompleteUntilMs();
-            long lag = lagMillis(host, until);
+            long lag = lagMillis(host, until, reader.getHeardMs() - reader.getLagMs());
             long silent = silentMillis(host, reader);
             status.addReadersBuilder()
                     .setName(reader.getName())
@@ -114,7 +121,14 @@ final class NamedReaders {
         return Math.max(0, host.clusterTime().millis() - reader.getHeardMs());
     }
 
-    static long lagMillis(Host host, long until) {
-        return until == 0 ? 0 : Math.max(0, host.loop().wallMicros() / 1000 - until);
+    /**
+     * By whichever clock shows more: this server's wall clock may be behind, and the cluster time stands still while all machines are off.
+     *
+     * @param untilClusterMillis 0 if it is not known
+     */
+    static long lagMillis(Host host, long untilWallMillis, long untilClusterMillis) {
+        long byWall = host.loop().wallMicros() / 1000 - untilWallMillis;
+        long byCluster = untilClusterMillis == 0 ? 0 : host.clusterTime().millis() - untilClusterMillis;
+        return untilWallMillis == 0 ? 0 : Math.max(0, Math.max(byWall, byCluster));
     }
 }

@@ -22,6 +22,7 @@ final class MirrorSteps {
                         ? state.toBuilder()
                                 .setSaves(asked.getSaves())
                                 .setProgress(asked.getProgress())
+                                .setCompleteUntilClusterMs(asked.getCompleteUntilClusterMs())
                                 .build()
                         : state;
             case WITHDRAW ->

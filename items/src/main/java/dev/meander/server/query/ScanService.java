@@ -98,7 +98,9 @@ public final class ScanService {
             }
             return;
         }
-        if (first && replica.state().restoreFence().closesAny(request.getLayersList())) {
+        boolean passes =
+                request.getForMirror() && replica.state().restoreFence().isMirror();
+        if (first && !passes && replica.state().restoreFence().closesAny(request.getLayersList())) {
             reply.accept(Message.newBuilder()
                     .setFailure(replica.state().restoreFence().noReads()));
             return;

@@ -68,6 +68,10 @@ public final class StandbyRegion {
 
     /** Any earlier one goes on until it notices. Gives its end. */
     public CompletableFuture<Void> startMirror() {
+        return startMirror(0);
+    }
+
+    public CompletableFuture<Void> startMirror(long acceptedRecovery) {
         SimLoop loop = new SimLoop(computer);
         PatientCalls calls = new PatientCalls(loop, note -> {
             notes.add(note);
@@ -75,7 +79,7 @@ public final class StandbyRegion {
         });
         mirrors.add(calls);
         processes.add(loop);
-        new Mirror(calls, connect(source, loop), connect(cluster, loop)).start();
+        new Mirror(calls, connect(source, loop), connect(cluster, loop), acceptedRecovery).start();
         return calls.ended();
     }
 

@@ -87,8 +87,11 @@ public final class Archiver implements StreamReader.Sink {
             basesGivenUp++;
             commit(catalog.rewound(batch.receivedMillis()));
         }
-        Frame frame =
-                new Frame(batch.receivedMillis(), batch.completeUntilMillis(), page.clusterMillis(), page.records());
+        Frame frame = new Frame(
+                batch.receivedMillis(),
+                batch.completeUntilMillis(),
+                batch.clusterMillisAt(calls.loop.nanos()),
+                page.records());
         shelf.append(Catalog.CHANGES, catalog.head().bytes(), frame);
         Catalog next = catalog.extended(frame, page);
         Base base = next.unfinished();
@@ -110,12 +113,13 @@ public final class Archiver implements StreamReader.Sink {
     }
 
     @Override
-    public void gap(String cause) {
+    public void gap(String cause, Runnable saved) {
         long until = catalog.head().untilMillis();
         calls.note("The changes have a gap" + (until == 0 ? "" : " after " + Instant.ofEpochMilli(until)) + ", as "
                 + cause + ". No later time can be restored until a new base is whole.");
         basesGivenUp++;
         commit(catalog.broken());
+        saved.run();
     }
 
     @Override

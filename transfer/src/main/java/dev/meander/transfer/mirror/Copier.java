@@ -1,24 +1,29 @@
 package dev.meander.transfer.mirror;
 
 import com.google.common.base.Strings;
-import dev.meander.client.AsyncClient;
 import dev.meander.client.Feed;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.KeptVersions;
+import dev.meander.protocol.Protocol;
 import dev.meander.transfer.stream.Batch;
 import dev.meander.transfer.stream.PatientCalls;
 import dev.meander.transfer.stream.StreamReader;
 import dev.meander.wire.MirrorProgress;
 import dev.meander.wire.MirrorState;
+import dev.meander.wire.MirrorStep;
 import dev.meander.wire.MirrorStep.Kind;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** Applies the source's stream to the standby and saves how far it has come, under one number. For one loop. */
 final class Copier implements StreamReader.Sink {
     private static final Duration PERIOD = Duration.ofMillis(100);
 
+    /** By so much the definitions may be older than {@code complete_until}. That stands still with them, so that the lag shows it. */
+    private static final long DEFINITIONS_SLACK_MILLIS = 3000;
+
     private final PatientCalls calls;
-    private final AsyncClient source;
+    private final MirrorSource source;
     private final Standby standby;
     private final PageApplier applier;
     private final DefinitionCopier definitions;
@@ -30,8 +35,11 @@ final class Copier implements StreamReader.Sink {
     private long staleBelow;
     private long time;
 
+    /** Whether the standby has cluster version 6, as of the last batch. */
+    private boolean upgraded;
+
     /** @param again ends the calls, and begins anew from what the standby has saved */
-    Copier(PatientCalls calls, AsyncClient source, Standby standby, MirrorState state, Runnable again) {
+    Copier(PatientCalls calls, MirrorSource source, Standby standby, MirrorState state, Runnable again) {
         this.calls = calls;
         this.source = source;
         this.standby = standby;
@@ -47,13 +55,21 @@ final class Copier implements StreamReader.Sink {
         if (cursor.isEmpty()) {
             calls.note(hasItems ? "Copying all items again." : "Making the first copy.");
         }
-        definitions.start(
-                () -> new StreamReader(calls, source, reader, Feed.ofAllLayers().beforeSnapshot(), PERIOD, this)
-                        .read(Strings.emptyToNull(cursor)));
+        definitions.start(() -> new StreamReader(
+                        calls, source.client(), reader, Feed.ofAllLayers().beforeSnapshot(), PERIOD, this)
+                .read(Strings.emptyToNull(cursor)));
     }
 
     @Override
     public void take(Batch batch, Runnable saved) {
+        source.requireNotRecovered(batch.page().epoch());
+        calls.call(standby.client()::clusterVersion, version -> {
+            upgraded = version >= Protocol.SINCE_0_8;
+            apply(batch, saved);
+        });
+    }
+
+    private void apply(Batch batch, Runnable saved) {
         long clock = Math.max(
                 definitions.sourceClock(),
                 batch.page().records().stream()
@@ -78,15 +94,21 @@ final class Copier implements StreamReader.Sink {
         };
         if (batch.completeUntilMillis() == 0) {
             save(next, goOn);
-        } else if (!next.getReadable()) {
-            // Only another number opens the standby to reads.
-            save(next.setReadable(true), again);
+        } else if (!next.getReadable() && !upgraded) {
+            // It lets nobody read its rows until it is open.
+            open(next);
         } else {
             // Not before now: a snapshot leaves out the items that change while it is read.
             applier.deleteBelow(staleBelow, () -> {
                 boolean copied = staleBelow != 0 || next.getCompleteUntilMs() == 0;
                 staleBelow = 0;
-                next.clearStaleBelow().setCompleteUntilMs(batch.completeUntilMillis());
+                next.clearStaleBelow();
+                if (!next.getReadable()) {
+                    open(next);
+                    return;
+                }
+                next.setCompleteUntilMs(
+                        Math.min(batch.completeUntilMillis(), next.getDefinitionsMs() + DEFINITIONS_SLACK_MILLIS));
                 save(next, () -> {
                     if (copied) {
                         calls.note("The copy is whole.");
@@ -97,8 +119,14 @@ final class Copier implements StreamReader.Sink {
         }
     }
 
+    /** Only another number opens the standby to reads. */
+    private void open(MirrorProgress.Builder progress) {
+        save(progress.setReadable(true), again);
+    }
+
+    /** The next chain is another copier's, whose number is above all rows of this one. */
     @Override
-    public void gap(String cause) {
+    public void gap(String cause, Runnable saved) {
         calls.note("There is a gap: " + cause + ".");
         save(progress().clearCursor(), again);
     }
@@ -120,9 +148,11 @@ final class Copier implements StreamReader.Sink {
     private void save(MirrorProgress.Builder progress, Runnable then) {
         MirrorState next = state.toBuilder()
                 .setSaves(state.getSaves() + 1)
-                .setProgress(progress)
+                .setProgress(upgraded ? progress.setSourceEpoch(source.epoch()) : progress)
                 .build();
-        calls.call(() -> standby.take(Kind.SAVE, next), found -> {
+        MirrorStep.Builder step = MirrorStep.newBuilder().setKind(Kind.SAVE).setState(next);
+        LongSupplier lag = () -> upgraded ? calls.loop.wallMicros() / 1000 - progress.getCompleteUntilMs() : 0;
+        calls.call(() -> standby.take(step.setLagMs(lag.getAsLong())), found -> {
             Standby.requireNoLater(found, state.getNumber());
             if (found.equals(next)) {
                 state = next;

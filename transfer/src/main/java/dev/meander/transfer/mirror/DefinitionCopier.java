@@ -8,27 +8,32 @@ import dev.meander.protocol.AccessGrants;
 import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Definitions.Index;
 import dev.meander.transfer.stream.PatientCalls;
+import dev.meander.wire.AccessTable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Copies the {@link Definitions}, which the stream does not carry, by comparing the two clusters again and again. For one loop. */
+/** Copies the {@link Definitions}, which the stream does not carry, by comparing the two clusters again and again. For one loop.
+ *
+ * <p>Grants are compared by themselves, so that a revocation needs only the control ranges. */
 final class DefinitionCopier {
     private static final long PAUSE_NANOS = 500_000_000;
 
     private record Comparison(List<Supplier<CompletableFuture<?>>> changes, long sourceClock) {}
 
     private final PatientCalls calls;
-    private final AsyncClient source;
+    private final MirrorSource source;
     private final Standby standby;
     private final long number;
-    private long asOfMillis;
+    private long grantsMillis;
+    private long layersMillis;
     private long sourceClock;
 
-    DefinitionCopier(PatientCalls calls, AsyncClient source, Standby standby, long number) {
+    DefinitionCopier(PatientCalls calls, MirrorSource source, Standby standby, long number) {
         this.calls = calls;
         this.source = source;
         this.standby = standby;
@@ -37,7 +42,7 @@ final class DefinitionCopier {
 
     /** The standby's are those that the source had at this time of the wall clock, or later. */
     long asOfMillis() {
-        return asOfMillis;
+        return Math.min(grantsMillis, layersMillis);
     }
 
     long sourceClock() {
@@ -46,38 +51,66 @@ final class DefinitionCopier {
 
     /** Says when they are first found to be the same. */
     void start(Runnable same) {
+        copyGrants(() -> copyLayers(same));
+    }
+
+    private void copyGrants(Runnable same) {
+        long beganMillis = calls.loop.wallMicros() / 1000;
+        Runnable copied = () -> {
+            grantsMillis = beganMillis;
+            same.run();
+            calls.after(PAUSE_NANOS, () -> copyGrants(() -> {}));
+        };
+        calls.call(() -> Definitions.readGrants(source.client()), wanted -> {
+            source.requireNotRecovered(AccessGrants.epochOf(wanted));
+            calls.call(() -> Definitions.readGrants(standby.client()), had -> {
+                if (areAlike(wanted, had)) {
+                    copied.run();
+                    return;
+                }
+                long random = calls.loop.random().nextLong();
+                // By the reply, and not by the next comparison: a standby whose clock is ahead ends a grant again at
+                // once.
+                make(
+                        () -> Definitions.replaceGrants(standby.client(), had, wanted, random),
+                        now -> (areAlike(wanted, now) ? copied : (Runnable) () -> copyGrants(same)).run());
+            });
+        });
+    }
+
+    /** Also in which of them have ended, since the standby's clock may be wrong. */
+    private static boolean areAlike(AccessTable one, AccessTable other) {
+        return difference(one.getGrantsList(), other.getGrantsList()).isEmpty()
+                && difference(one.getEndedList(), other.getEndedList()).isEmpty();
+    }
+
+    private void copyLayers(Runnable same) {
         long beganMillis = calls.loop.wallMicros() / 1000;
         calls.call(this::compare, found -> {
             sourceClock = found.sourceClock;
             if (found.changes.isEmpty()) {
-                asOfMillis = beganMillis;
+                layersMillis = beganMillis;
                 same.run();
-                calls.after(PAUSE_NANOS, () -> start(() -> {}));
+                calls.after(PAUSE_NANOS, () -> copyLayers(() -> {}));
             } else {
-                make(found.changes.iterator(), () -> calls.after(PAUSE_NANOS / 5, () -> start(same)));
+                makeAll(found.changes.iterator(), () -> calls.after(PAUSE_NANOS / 5, () -> copyLayers(same)));
             }
         });
     }
 
     private CompletableFuture<Comparison> compare() {
         AsyncClient client = standby.client();
-        CompletableFuture<HomeSurvey> homes = source.survey();
-        long random = calls.loop.random().nextLong();
-        return Definitions.read(source, homes, true)
-                .thenCombine(
-                        Definitions.read(client, client.survey(), true),
-                        (wanted, had) -> new Comparison(
-                                changes(wanted, had, random), homes.join().clock()));
+        CompletableFuture<HomeSurvey> homes = source.client().survey();
+        return Definitions.read(source.client(), homes, false)
+                .thenCombine(Definitions.read(client, client.survey(), false), (wanted, had) -> {
+                    source.requireSound(homes.join());
+                    return new Comparison(changes(wanted, had), homes.join().clock());
+                });
     }
 
-    private List<Supplier<CompletableFuture<?>>> changes(Definitions wanted, Definitions had, long random) {
+    private List<Supplier<CompletableFuture<?>>> changes(Definitions wanted, Definitions had) {
         AsyncClient client = standby.client();
         List<Supplier<CompletableFuture<?>>> changes = new ArrayList<>();
-        // Whether a grant has ended is for each cluster's own clock to say.
-        if (!difference(AccessGrants.all(wanted.grantTable()), AccessGrants.all(had.grantTable()))
-                .isEmpty()) {
-            changes.add(() -> Definitions.replaceGrants(client, had.grantTable(), wanted.grantTable(), random));
-        }
         for (String layer : difference(wanted.protectedLayers(), had.protectedLayers())) {
             changes.add(
                     () -> client.setProtected(layer, wanted.protectedLayers().contains(layer)));
@@ -98,18 +131,22 @@ final class DefinitionCopier {
         return Sets.symmetricDifference(ImmutableSet.copyOf(one), ImmutableSet.copyOf(other));
     }
 
-    /** No range refuses these to a mirror that has been replaced. So each attempt first asks whether it has been. */
-    private void make(Iterator<Supplier<CompletableFuture<?>>> changes, Runnable then) {
-        if (!changes.hasNext()) {
+    private void makeAll(Iterator<Supplier<CompletableFuture<?>>> changes, Runnable then) {
+        if (changes.hasNext()) {
+            Supplier<CompletableFuture<?>> change = changes.next();
+            make(() -> change.get().thenApply(_ -> true), _ -> makeAll(changes, then));
+        } else {
             then.run();
-            return;
         }
-        Supplier<CompletableFuture<?>> change = changes.next();
+    }
+
+    /** No range refuses these to a mirror that has been replaced. So each attempt first asks whether it has been. */
+    private <T> void make(Supplier<CompletableFuture<T>> change, Consumer<T> then) {
         calls.call(
                 () -> standby.read().thenCompose(state -> {
                     Standby.requireNoLater(state, number);
-                    return change.get().thenApply(_ -> state);
+                    return change.get();
                 }),
-                _ -> make(changes, then));
+                then);
     }
 }

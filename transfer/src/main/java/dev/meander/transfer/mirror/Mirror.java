@@ -22,10 +22,17 @@ public final class Mirror {
     private final PatientCalls calls;
     private final AsyncClient source;
     private final Standby standby;
+    private final long acceptedRecovery;
     private long sourceId;
+
+    /** Below 0 until the first take-over. A standby of cluster version 5 does not keep it. */
+    private long sourceEpoch = -1;
+
     private String reader = "";
 
-    public Mirror(PatientCalls calls, AsyncClient source, AsyncClient standby) {
+    /** @param acceptedRecovery the epoch of a recovery of the source whose losses the standby is to share, or 0 */
+    public Mirror(PatientCalls calls, AsyncClient source, AsyncClient standby, long acceptedRecovery) {
+        this.acceptedRecovery = acceptedRecovery;
         this.calls = calls;
         this.source = source;
         this.standby = new Standby(standby);
@@ -60,25 +67,45 @@ public final class Mirror {
     private void takeOver(long latest) {
         calls.call(standby::read, found -> {
             Standby.requireNoLater(found, latest);
-            calls.call(
-                    source::survey,
-                    from -> calls.call(standby.client()::survey, before -> {
-                        if (before.items() > 0 && !before.standby()) {
-                            throw notEmpty(before.items());
+            calls.call(source::lastRecovery, epoch -> {
+                MirrorSource from = sourceFor(found, epoch);
+                calls.call(source::survey, homes -> {
+                    from.requireSound(homes);
+                    takeOver(from, homes.clock());
+                });
+            });
+        });
+    }
+
+    private MirrorSource sourceFor(MirrorState found, long epoch) {
+        if (found.getSource() == sourceId && found.getProgress().hasSourceEpoch()) {
+            sourceEpoch = Math.max(sourceEpoch, found.getProgress().getSourceEpoch());
+        }
+        if (sourceEpoch < 0 || epoch == acceptedRecovery) {
+            sourceEpoch = Math.max(sourceEpoch, epoch);
+        }
+        MirrorSource from = new MirrorSource(source, sourceEpoch);
+        from.requireNotRecovered(epoch);
+        return from;
+    }
+
+    private void takeOver(MirrorSource from, long sourceClock) {
+        calls.call(standby.client()::survey, before -> {
+            if (before.items() > 0 && !before.standby()) {
+                throw notEmpty(before.items());
+            }
+            claim(
+                    0,
+                    sourceClock,
+                    first -> awaitSettled(closed -> {
+                        if (closed.items() > 0 && !before.standby()) {
+                            withdraw(first, closed.items());
+                        } else {
+                            claim(
+                                    closed.highestVersion(),
+                                    sourceClock,
+                                    second -> follow(from, second, closed.items() > 0));
                         }
-                        claim(
-                                0,
-                                from.clock(),
-                                first -> awaitSettled(closed -> {
-                                    if (closed.items() > 0 && !before.standby()) {
-                                        withdraw(first, closed.items());
-                                    } else {
-                                        claim(
-                                                closed.highestVersion(),
-                                                from.clock(),
-                                                second -> follow(second, closed.items() > 0));
-                                    }
-                                }));
                     }));
         });
     }
@@ -119,13 +146,13 @@ public final class Mirror {
                 }));
     }
 
-    private void follow(MirrorState state, boolean hasItems) {
+    private void follow(MirrorSource from, MirrorState state, boolean hasItems) {
         PatientCalls own = calls.part();
         Runnable again = () -> {
             own.ended().complete(null);
             takeOver(state.getNumber());
         };
-        new Copier(own, source, standby, state, again).start(reader, hasItems);
+        new Copier(own, from, standby, state, again).start(reader, hasItems);
     }
 
     private static MeanderException notEmpty(long items) {

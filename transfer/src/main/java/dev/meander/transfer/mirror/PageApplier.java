@@ -12,6 +12,7 @@ import dev.meander.client.Write;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.transfer.backup.Source;
 import dev.meander.transfer.stream.Batch;
 import dev.meander.transfer.stream.PatientCalls;
@@ -60,7 +61,9 @@ final class PageApplier {
 
     private void deleteFrom(Feed rows, long version, Runnable done) {
         calls.call(
-                () -> standby.records(rows),
+                () -> standby.clusterVersion()
+                        .thenCompose(known ->
+                                known < Protocol.SINCE_0_8 ? standby.records(rows) : standby.recordsAsMirror(rows)),
                 page -> {
                     List<HistoryRecord> stale = page.records().stream()
                             .filter(row -> row.time() == 0 && row.version() < version)
@@ -111,7 +114,7 @@ final class PageApplier {
         if (record.kind() != HistoryRecord.Kind.PUT) {
             return deletion(record, record.shownVersion());
         }
-        long nowMillis = batch.page().clusterMillis() + (calls.loop.nanos() - batch.readNanos()) / 1_000_000;
+        long nowMillis = batch.clusterMillisAt(calls.loop.nanos());
         return Source.row(0, record.layer(), RecordPage.item(record, nowMillis))
                 .write()
                 .mirrored(number, record.shownVersion());

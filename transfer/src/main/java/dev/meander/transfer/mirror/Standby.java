@@ -14,9 +14,11 @@ import java.util.concurrent.CompletableFuture;
 /** The steps that a standby's control range takes. Each is safe to repeat. */
 public record Standby(AsyncClient client) {
     CompletableFuture<MirrorState> take(Kind kind, MirrorState state) {
-        return client.control(ControlRequest.newBuilder()
-                        .setMirror(MirrorStep.newBuilder().setKind(kind).setState(state))
-                        .build())
+        return take(MirrorStep.newBuilder().setKind(kind).setState(state));
+    }
+
+    CompletableFuture<MirrorState> take(MirrorStep.Builder step) {
+        return client.control(ControlRequest.newBuilder().setMirror(step).build())
                 .thenApply(ControlReply::getMirror);
     }
 

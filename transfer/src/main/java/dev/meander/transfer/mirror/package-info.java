@@ -18,6 +18,8 @@
  *   <li><b>A recovery of the standby clears the cursor</b> ({@code MirrorSteps}), and a save counts only if it is the next. Otherwise a mirror would go
  *       on past changes that the standby has lost.
  *   <li><b>A standby expires nothing itself.</b> It could delete an item whose time to live the source has renewed.
+ *   <li><b>A recovery of the source ends the mirror,</b> until an operator accepts it ({@code MirrorSource}). Each page and each reading of
+ *       definitions comes with an epoch, and is tested before it is applied. Otherwise what the source has lost would be deleted here too.
  * </ol>
  *
  * <p>The standby's version clock runs ten years ahead of the source's ({@code MirrorKeeper}). Request keys are not in the stream, so every home doubts

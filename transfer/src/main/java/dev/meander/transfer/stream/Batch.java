@@ -7,6 +7,13 @@ import dev.meander.client.RecordPage;
  *
  * @param receivedMillis every one of them began before this
  * @param completeUntilMillis with them, the stream has given every change that was acknowledged before this; 0 if that is not known yet
- * @param readNanos by the loop's clock: when the page had its {@code clusterMillis}
+ * @param clusterMillis the time from which a copy counts its items' time left: see {@link DeadlineClock}
+ * @param readNanos by the loop's clock: when that was
  */
-public record Batch(RecordPage page, long receivedMillis, long completeUntilMillis, long readNanos) {}
+public record Batch(
+        RecordPage page, long receivedMillis, long completeUntilMillis, long clusterMillis, long readNanos) {
+    /** That time, run on to this instant. */
+    public long clusterMillisAt(long nanos) {
+        return clusterMillis + (nanos - readNanos) / 1_000_000;
+    }
+}

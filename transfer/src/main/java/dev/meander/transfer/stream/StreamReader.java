@@ -25,8 +25,8 @@ public final class StreamReader {
         /** Says when the batch and its cursor would outlast a crash. It is told nothing else until then. */
         void take(Batch batch, Runnable saved);
 
-        /** The chain has ended, and the next batch is the start of another, from the present. */
-        void gap(String cause);
+        /** The chain has ended. Only once the sink has saved that does another begin, from the present. */
+        void gap(String cause, Runnable saved);
 
         /** The causal time after which it needs the servers' records, or 0 if it has had no batch. */
         long needsAfter();
@@ -43,6 +43,7 @@ public final class StreamReader {
     private final Feed feed;
     private final long periodNanos;
     private final Sink sink;
+    private final DeadlineClock deadlines;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     private long completeUntilMillis;
     private long lastMillis;
@@ -63,6 +64,7 @@ public final class StreamReader {
         this.feed = feed.limit(Feed.MAX_LIMIT);
         this.periodNanos = period.toNanos();
         this.sink = sink;
+        this.deadlines = new DeadlineClock(calls, client);
     }
 
     /** On the loop. Without a cursor, it starts a chain. */
@@ -76,13 +78,14 @@ public final class StreamReader {
                 },
                 page -> {
                     long readNanos = calls.loop.nanos();
-                    whenSinkIsFree(() -> received(page, beganMillis[0], beganNanos, readNanos));
+                    deadlines.await(() -> whenSinkIsFree(() -> received(page, beganMillis[0], beganNanos, readNanos)));
                 },
                 expired -> whenSinkIsFree(() -> {
                     marks.clear();
                     completeUntilMillis = 0;
-                    sink.gap(String.valueOf(expired.getMessage()).replace("; start again from a snapshot", ""));
-                    calls.begin(() -> read(null));
+                    sink.gap(
+                            String.valueOf(expired.getMessage()).replace("; start again from a snapshot", ""),
+                            () -> calls.begin(() -> read(null)));
                 }));
     }
 
@@ -106,7 +109,7 @@ public final class StreamReader {
             marks.clear();
             completeUntilMillis = beganMillis;
         }
-        Batch batch = new Batch(page, now, completeUntilMillis, readNanos);
+        Batch batch = new Batch(page, now, completeUntilMillis, deadlines.millisOf(page, readNanos), readNanos);
         long pause = caughtUp ? beganNanos + periodNanos - calls.loop.nanos() : 0;
         // The servers gather the next page while the sink saves this one.
         if (pause > 0) {

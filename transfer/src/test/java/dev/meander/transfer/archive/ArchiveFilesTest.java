@@ -156,7 +156,7 @@ class ArchiveFilesTest {
     }
 
     private static RecordPage page(int second) {
-        return new RecordPage(List.of(), "cursor", 7, second, second, 1000L * second);
+        return new RecordPage(List.of(), "cursor", 7, 0, second, second, 1000L * second);
     }
 
     private static List<Path> files(Path folder) throws IOException {

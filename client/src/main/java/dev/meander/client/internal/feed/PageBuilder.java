@@ -22,7 +22,8 @@ final class PageBuilder {
     enum Form {
         CHANGES,
         ITEMIZED_CHANGES,
-        RECORDS
+        RECORDS,
+        RECORDS_FOR_MIRROR
     }
 
     private static final long MAX_BYTES = 16 << 20;
@@ -34,6 +35,7 @@ final class PageBuilder {
     private static final int REMEMBERED_DROPS = 16;
 
     final boolean itemized;
+    final boolean forMirror;
 
     private final boolean keepsRecords;
     private final FeedSpec feed;
@@ -54,7 +56,8 @@ final class PageBuilder {
         this.position = position;
         this.limit = limit;
         this.itemized = form == Form.ITEMIZED_CHANGES;
-        this.keepsRecords = form == Form.RECORDS;
+        this.forMirror = form == Form.RECORDS_FOR_MIRROR;
+        this.keepsRecords = forMirror || form == Form.RECORDS;
         this.marked = position.build();
         this.beganMicros = scope.cluster.loop.wallMicros();
         this.maxHeapBytes = scope.options.maxAnswerBytes() / 4;

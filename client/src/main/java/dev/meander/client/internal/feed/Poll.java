@@ -75,12 +75,13 @@ public final class Poll {
 
     /** Likewise, for a feed of all ground. */
     public static BiConsumer<Scope, Consumer<RecordPage>> ofRecords(
-            FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait) {
+            FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait, boolean forMirror) {
         if (feed.area() != null) {
             throw Checks.invalid("a feed of records has no area");
         }
+        PageBuilder.Form form = forMirror ? PageBuilder.Form.RECORDS_FOR_MIRROR : PageBuilder.Form.RECORDS;
         BiConsumer<Scope, Consumer<RecordPage>> call =
-                of(feed, cursor, snapshot, limit, wait, PageBuilder.Form.RECORDS, (poll, more) -> poll.records());
+                of(feed, cursor, snapshot, limit, wait, form, (poll, more) -> poll.records());
         return (scope, done) -> {
             scope.bePatient();
             call.accept(scope, done);
@@ -96,6 +97,7 @@ public final class Poll {
                 page.records(),
                 FeedCursor.text(position.build()),
                 position.getCluster(),
+                position.getEpoch(),
                 position.getTime(),
                 goal,
                 scope.cluster.peers.timeMillis());

@@ -109,6 +109,7 @@ final class Snapshot {
                 .addAllLayers(feed.layers())
                 .setPageBytes(Interval.pageBytes(scope.options))
                 .setLimit(page.room())
+                .setForMirror(page.forMirror)
                 .build();
         ScanReply before = ScanReply.newBuilder()
                 .setAfter(span.start().equals(unread.start()) ? at.getAfter() : ByteString.EMPTY)

@@ -5,11 +5,11 @@ import dev.meander.wire.LocateReply;
 import java.util.function.LongSupplier;
 
 /** The time from which an export counts its items' time left. A restore makes deadlines of that, so it comes from their home. */
-final class ExportTime {
+public final class ExportTime {
     private ExportTime() {}
 
     /** Runs on from a reply that has just come. Without a time in that, it is the one that all other reads use. */
-    static LongSupplier of(Scope scope, LocateReply reply) {
+    public static LongSupplier of(Scope scope, LocateReply reply) {
         if (reply.getTimeMs() == 0) {
             return scope.cluster.peers::timeMillis;
         }

@@ -208,6 +208,10 @@ public final class LocateService {
                     found.setStandby(state.restoreFence().isMirror())
                             .addAllProtectedLayers(state.cuts().policies.protectedLayers())
                             .setClock(writes.versionClock());
+                    state.cuts().underWay().stream()
+                            .filter(cut -> cut.getRun() != 0 && cut.getVersion() != 0)
+                            .map(cut -> cut.getDrop().getLayer())
+                            .forEach(layer -> found.putCuts(layer, state.cuts().upTo(layer)));
                 }
                 if (request.getLogDone()) {
                     writes.logDone(home);
