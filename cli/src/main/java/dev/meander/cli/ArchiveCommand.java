@@ -91,13 +91,12 @@ final class ArchiveCommand extends ClientCommand {
                     + folder.catalog().reader() + ".");
             folder.cutShort()
                     .forEach(series -> calls.note("The last file of " + series
-                            + " is missing or cut short. Times that need it are lost, and a new base begins."));
+                            + " is missing or cut short. Times that need it are given up, and a new base begins."));
             Archiver archiver = new Archiver(calls, client.async(), folder, schedule);
             folder.definitions()
                     .keep(
                             calls,
                             client.async(),
-                            folder.catalog(),
                             () -> archiver.start(newBase || !folder.cutShort().isEmpty()));
             calls.ended().join();
         }

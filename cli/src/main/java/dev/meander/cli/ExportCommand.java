@@ -6,6 +6,7 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Pages;
 import dev.meander.client.Search;
+import dev.meander.files.Presence;
 import dev.meander.transfer.Format;
 import dev.meander.transfer.ItemWriter.Width;
 import dev.meander.transfer.PageWriter;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,7 +92,10 @@ final class ExportCommand extends ClientCommand {
                 Progress progress = new Progress(terminal(), written::get, () -> 0)) {
             if (toOutput) {
                 write(client, terminal().out(), json ? Format.JSONL : Format.CSV);
-            } else if (isOpenAlready() || (Files.exists(file) && !Files.isRegularFile(file))) {
+            } else if (isOpenAlready()
+                    || (Presence.exists(file)
+                            && !Files.readAttributes(file, BasicFileAttributes.class)
+                                    .isRegularFile())) {
                 try (OutputStream pipe = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
                     write(client, pipe, Format.CSV);
                 }

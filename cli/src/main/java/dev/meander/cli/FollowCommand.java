@@ -2,6 +2,7 @@ package dev.meander.cli;
 
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
+import dev.meander.files.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ abstract class FollowCommand extends ClientCommand {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        if (cursorFile != null && Files.exists(cursorFile)) {
+        if (cursorFile != null && Presence.exists(cursorFile)) {
             cursor = Files.readString(cursorFile).strip();
         }
         try (CursorPrinter out = new CursorPrinter(terminal(), cursorFile, cursor)) {

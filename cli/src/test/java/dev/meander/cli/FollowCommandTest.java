@@ -41,6 +41,17 @@ class FollowCommandTest {
         cluster.kill();
     }
 
+    @Test
+    void aCursorThatCannotBeReadIsNotTakenForNone() throws Exception {
+        Path file = dir.resolve("loop");
+        Files.createSymbolicLink(file, file);
+
+        Run run = Run.meander("changes", "--layer=none", "--cursor-file", file, "--cluster", cluster.dir());
+        assertThat(run.status()).isNotZero();
+        assertThat(run.err()).contains(file.toString());
+        assertThat(file).isSymbolicLink();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {WATCH, "changes --snapshot"})
     void nothingIsRepeatedAfterASignal(String words) throws Exception {

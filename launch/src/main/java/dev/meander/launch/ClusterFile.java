@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Sets;
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
+import dev.meander.files.Presence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -86,7 +87,7 @@ final class ClusterFile {
     static synchronized void update(Path dir, Consumer<ClusterFile> change) {
         try (FileChannel lock = OwnerOnly.open(Durable.createDirectories(dir).resolve("cluster.lock"), CREATE, WRITE)) {
             lock.lock();
-            ClusterFile file = Files.exists(dir.resolve(NAME)) ? read(dir) : new ClusterFile();
+            ClusterFile file = Presence.exists(dir.resolve(NAME)) ? read(dir) : new ClusterFile();
             Set<String> ours = Sets.newHashSet(NAME, NAME + ".tmp", "cluster.lock", "logs");
             ours.addAll(file.names());
             OwnerOnly.restrict(dir, ours::contains);

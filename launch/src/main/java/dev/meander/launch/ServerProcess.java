@@ -1,6 +1,7 @@
 package dev.meander.launch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.files.Presence;
 import dev.meander.launch.MetricsServer.Reading;
 import dev.meander.launch.RunningNode.End;
 import dev.meander.launch.RunningNode.Fate;
@@ -11,7 +12,6 @@ import dev.meander.storage.FileDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -166,7 +166,7 @@ public final class ServerProcess extends Daemon {
             if (stopping) {
                 node.stop();
             }
-            boolean founds = mayFound && !Files.exists(JoinedFile.in(dir));
+            boolean founds = mayFound && !Presence.exists(JoinedFile.in(dir));
             if (!node.ended.isDone() && node.start(config(founds && atOnce), dir, founds && !atOnce)) {
                 log.info(
                         "{}{}{} with data in {}, {} ms after its start",

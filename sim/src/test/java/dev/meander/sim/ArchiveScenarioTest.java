@@ -6,25 +6,45 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Feed;
+import dev.meander.client.Hit;
 import dev.meander.client.Write;
+import dev.meander.geo.Key;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Feeds;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.Archivist;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.transfer.Definitions;
+import dev.meander.transfer.archive.Archive;
 import dev.meander.transfer.archive.Archiver;
+import dev.meander.transfer.archive.ShareFolder;
+import dev.meander.transfer.backup.Share;
 import dev.meander.transfer.stream.Batch;
 import dev.meander.transfer.stream.PatientCalls;
 import dev.meander.transfer.stream.StreamReader;
+import dev.meander.wire.AccessGrant;
+import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Message;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -265,5 +285,157 @@ class ArchiveScenarioTest {
         gaps.getFirst().run();
         stage.world.runFor(5 * SECONDS);
         assertThat(batches).hasSize(1);
+    }
+
+    @Test
+    void aBaseThatIsReadAmidADropGivesAllOfIt() {
+        Scene scene = Scene.of(1, Map.of(), new Archiver.Schedule(Duration.ofSeconds(1), Duration.ofDays(1)));
+        Stage stage = scene.stage;
+        DropScenarios.withoutPlanner(stage);
+        List<Key> keys = stage.client.readNow(Question.export(List.of())).hits().stream()
+                .map(Hit::item)
+                .map(item -> Stage.key(new Name(item.layer(), item.id()), new Point(item.lat(), item.lon())))
+                .sorted()
+                .toList();
+        Key middle = keys.get(BIKES / 2);
+        stage.split(middle);
+        DropScenarios.loseErasures(stage, key -> !key.isBefore(middle));
+        CompletableFuture<Long> drop = DropScenarios.begin(stage.client, client -> client.dropLayer("bikes"));
+        stage.world.runFor(3 * SECONDS);
+        long amid = scene.wallMillis();
+        stage.world.runFor(SECONDS);
+        assertThat(drop).isNotDone();
+        stage.cluster.network.setCensor(message -> message);
+        scene.archive.catchUp();
+
+        assertThat(scene.archive.restore(amid)).isEmpty();
+    }
+
+    @Test
+    void deadlinesCountFromTheHomesTimeThoughTheGroundTellsALaterOne() {
+        Scene scene = Scene.of(1, Map.of(), DAILY);
+        Stage stage = scene.stage;
+        stage.cluster.network.setCensor(message -> message.hasHistoryReply()
+                ? message.toBuilder().setTimeMs(message.getTimeMs() + 30_000).build()
+                : message);
+        call(
+                        stage,
+                        client -> client.write(
+                                Write.put("brief", "a", 1, 2, new byte[0]).ttl(Duration.ofSeconds(60))))
+                .join();
+        long put = scene.wallMillis();
+        scene.archive.catchUp();
+
+        assertThat(scene.archive.restore(put + 2000))
+                .filteredOn(item -> item.layer().equals("brief"))
+                .singleElement()
+                .satisfies(
+                        item -> assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(57), Duration.ofSeconds(60)));
+    }
+
+    @Test
+    void aClockThatWasBehindForAWhileServesNoTimeThatItHasLeaptOver() {
+        Scene scene = Scene.of(1, Map.of(), DAILY);
+        Stage stage = scene.stage;
+        long before = scene.wallMillis();
+        stage.world.runFor(SECONDS);
+        stage.put(bike(BIKES), stage.town.place());
+        for (int days : List.of(-365, 365)) {
+            stage.client.computer.jumpWallClock(Duration.ofDays(days).toNanos());
+            scene.archive.catchUp();
+        }
+
+        assertThat(scene.archive.times().contains(before)).isFalse();
+        assertThat(scene.archive.restore(scene.archive.times().span().upperEndpoint()))
+                .hasSize(BIKES + 1);
+    }
+
+    @Test
+    void aClockThatGoesBackDeletesNoBase(@TempDir Path dir) throws IOException {
+        Stage stage = new Stage(1, 3, Map.of());
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            new Archiver(new PatientCalls(stage.client.loop, _ -> {}), stage.client.client, folder, DAILY).start(false);
+            stage.world.runFor(2 * SECONDS);
+            stage.client.computer.jumpWallClock(-Duration.ofDays(365).toNanos());
+            stage.world.runFor(2 * SECONDS);
+
+            assertThat(folder.catalog().bases()).hasSize(2);
+            assertThat(dir.resolve("base-1")).isNotEmptyDirectory();
+            assertThat(dir.resolve("archive.set-aside-1.json")).exists();
+        }
+    }
+
+    @Test
+    void anArchiveWhoseDiskTakesNoChangesStillPrunes(@TempDir Path dir) throws IOException {
+        Stage stage = new Stage(1, 3, Map.of());
+        Duration second = Duration.ofSeconds(1);
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            PatientCalls first = new PatientCalls(stage.client.loop, _ -> {});
+            new Archiver(first, stage.client.client, folder, new Archiver.Schedule(second, DAILY.keep())).start(false);
+            stage.world.runFor(4 * SECONDS);
+            first.ended().complete(null);
+            stage.world.runFor(2 * SECONDS);
+            assertThat(dir.resolve("base-1")).exists();
+        }
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            // The next file of changes cannot be made.
+            Files.createDirectory(dir.resolve(
+                    "changes/%018d".formatted(folder.catalog().head().bytes())));
+            PatientCalls calls = new PatientCalls(stage.client.loop, _ -> {});
+            new Archiver(calls, stage.client.client, folder, new Archiver.Schedule(second, second)).start(false);
+            stage.world.runFor(SECONDS);
+
+            assertThat(calls.ended()).isCompletedExceptionally();
+            assertThat(dir.resolve("base-1")).doesNotExist();
+        }
+    }
+
+    @Test
+    void whatARecoveryLosesStaysInTheDefinitionsUntilTheClusterHasHadItAgain(@TempDir Path dir) throws IOException {
+        Stage stage = new Stage(1, 3, Map.of());
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            folder.definitions().keep(new PatientCalls(stage.client.loop, _ -> {}), stage.client.client, () -> {});
+            grant(stage, "fleet", "gone", "shop");
+            grant(stage, "fleet", "shop");
+            for (Machine lost : stage.cluster.machines.subList(1, 3)) {
+                lost.stop(true);
+                lost.wipe();
+                lost.start();
+            }
+            stage.world.runFor(10 * SECONDS);
+            var _ = new Operator(stage.cluster).recover();
+            stage.world.runFor(10 * SECONDS);
+            assertThat(folder.definitions().read().grantTable().getGrantsList())
+                    .extracting(AccessGrant::getName)
+                    .containsExactly("fleet", "shop");
+
+            grant(stage, "fleet");
+            // A revocation needs no home.
+            stage.cluster.network.setCensor(
+                    message -> message.hasLocateReply() ? Message.getDefaultInstance() : message);
+            grant(stage);
+            assertThat(folder.definitions().read().grantTable().getGrantsList())
+                    .extracting(AccessGrant::getName)
+                    .containsExactly("shop");
+        }
+    }
+
+    /** Makes these the cluster's grants, and gives an archive time to look. */
+    private static void grant(Stage stage, String... names) {
+        AccessTable old = call(stage, Definitions::readGrants).join();
+        AccessTable.Builder next = AccessTable.newBuilder();
+        for (String name : names) {
+            next.addGrantsBuilder()
+                    .setName(name)
+                    .setDigest(ByteString.copyFrom(AccessGrants.digest(name)))
+                    .addLayers("bikes")
+                    .addRights(AccessGrant.Right.READ);
+        }
+        call(
+                        stage,
+                        client -> Definitions.replaceGrants(
+                                client, old, next.build(), stage.world.random().nextLong()))
+                .join();
+        stage.world.runFor(6 * SECONDS);
     }
 }

@@ -11,6 +11,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
+import dev.meander.files.Presence;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,7 @@
 package dev.meander.storage;
 
 import dev.meander.files.Durable;
+import dev.meander.files.Presence;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package dev.meander.storage;
 
 import com.google.common.collect.Maps;
+import dev.meander.files.Presence;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
+import dev.meander.files.Presence;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,5 +1,6 @@
 package dev.meander.storage;
 
+import dev.meander.files.Presence;
 import dev.meander.geo.Span;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
+import dev.meander.files.Presence;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -40,7 +41,7 @@ public final class WholeFile {
      * mode and group are kept. A symbolic link to the file stays a link.
      */
     public static void write(Path file, Content content) throws IOException {
-        boolean replaces = Files.exists(file);
+        boolean replaces = Presence.exists(file);
         Path target = replaces ? file.toRealPath() : file.toAbsolutePath();
         int[] stem =
                 target.getFileName().toString().codePoints().limit(MAX_STEM).toArray();

@@ -7,6 +7,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.files.Presence;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.backup.Share;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +17,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -86,7 +90,7 @@ public final class Archive {
     }
 
     public static boolean isIn(Path dir) throws IOException {
-        return sharesIn(dir) > 0 || Files.isDirectory(dir.resolve(Catalog.CHANGES));
+        return sharesIn(dir) > 0 || Presence.exists(dir.resolve(Catalog.CHANGES));
     }
 
     /** Throws {@link IllegalArgumentException} if the folder holds anything else, or another process is writing that share. */
@@ -110,7 +114,7 @@ public final class Archive {
     }
 
     private static int sharesIn(Path dir) throws IOException {
-        for (String name : Files.exists(dir) ? ShareFolder.names(dir) : List.<String>of()) {
+        for (String name : Presence.exists(dir) ? ShareFolder.names(dir) : List.<String>of()) {
             Matcher share = SHARE.matcher(name);
             if (share.matches() || name.equals(ShareFolder.CATALOG)) {
                 return share.matches() ? Integer.parseInt(share.group(1)) : 1;
@@ -170,13 +174,25 @@ public final class Archive {
         List<Replay> replays = shares.stream()
                 .map(share -> new Replay(share, millis.toEpochMilli()))
                 .toList();
-        return new Moment(
-                catalogs().map(Catalog::id).toList(),
-                replays,
-                shares.getFirst().definitions().read(),
-                millis,
-                layer,
-                scratch);
+        return new Moment(catalogs().map(Catalog::id).toList(), replays, definitions(), millis, layer, scratch);
+    }
+
+    /** From the share that has run last. The grants are from the last that may read them. */
+    private Definitions definitions() throws IOException {
+        List<Definitions> latestFirst = new ArrayList<>();
+        for (ShareFolder share : shares.stream()
+                .sorted(Comparator.comparingLong(
+                        share -> -share.catalog().head().time()))
+                .toList()) {
+            latestFirst.add(share.definitions().read());
+        }
+        return latestFirst
+                .getFirst()
+                .withGrants(latestFirst.stream()
+                        .map(Definitions::grants)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null));
     }
 
     private Stream<Catalog> catalogs() {

@@ -1,15 +1,22 @@
 package dev.meander.transfer.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.RangeSet;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Feed;
 import dev.meander.client.RecordPage;
+import dev.meander.geo.Span;
+import dev.meander.protocol.HistoryRecord;
 import dev.meander.transfer.stream.Batch;
 import dev.meander.transfer.stream.PatientCalls;
 import dev.meander.transfer.stream.StreamReader;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Keeps one share of an archive up to date: appends the stream, reads a new base when one is due, and prunes. For one loop. */
 public final class Archiver implements StreamReader.Sink {
@@ -25,6 +32,9 @@ public final class Archiver implements StreamReader.Sink {
     /** A wall clock may be set back by so much, and the times stay within what a restore promises. */
     private static final long CLOCK_STEP_MILLIS = 500;
 
+    /** A clock that leaps by more was far off, before or after. */
+    private static final long CLOCK_LEAP_MILLIS = 10_000;
+
     /**
      * When bases are made and deleted.
      *
@@ -32,6 +42,9 @@ public final class Archiver implements StreamReader.Sink {
      * @param keep how far back times can be restored, at least
      */
     public record Schedule(Duration baseEvery, Duration keep) {}
+
+    /** @param cuts of the drops that were under way just after it */
+    private record Opening(RecordPage page, Map<String, Long> cuts) {}
 
     private final PatientCalls calls;
     private final AsyncClient client;
@@ -43,6 +56,9 @@ public final class Archiver implements StreamReader.Sink {
 
     /** As of the last batch. */
     private long clusterMillis;
+
+    private long lastMillis;
+    private long lastNanos;
 
     /** Whether a call for a base is under way. */
     private boolean reading;
@@ -80,12 +96,12 @@ public final class Archiver implements StreamReader.Sink {
         if (catalog.unfinished() != null && page.time() - catalog.head().time() > LEAP_NANOS) {
             giveUpBase("all servers have been restarted");
         }
-        long latest = Math.max(catalog.head().untilMillis(), completeUntilMillis());
-        if (batch.receivedMillis() < latest - CLOCK_STEP_MILLIS) {
-            calls.note("This machine's clock has gone back from " + Instant.ofEpochMilli(latest)
-                    + ". No later time can be restored until a new base is whole.");
-            basesGivenUp++;
-            commit(catalog.rewound(batch.receivedMillis()));
+        followClock(batch);
+        // Before the append, which a full disk refuses.
+        clusterMillis = page.clusterMillis();
+        Catalog pruned = catalog.pruned(clusterMillis - schedule.keep.toMillis());
+        if (!pruned.equals(catalog)) {
+            commit(pruned);
         }
         Frame frame = new Frame(
                 batch.receivedMillis(),
@@ -103,13 +119,35 @@ public final class Archiver implements StreamReader.Sink {
                     Math.max(batch.receivedMillis(), catalog.head().untilMillis() + 1),
                     page.clusterMillis()));
         }
-        clusterMillis = page.clusterMillis();
-        commit(next.pruned(clusterMillis - schedule.keep.toMillis()));
+        commit(next);
         if (base != null && passes) {
             calls.note("Base " + base.number() + " is whole, with " + base.items() + " items.");
         }
         advanceBase();
         saved.run();
+    }
+
+    /** No base may serve times that the clock has shown twice, or has leapt over. */
+    private void followClock(Batch batch) {
+        long latest = Math.max(catalog.head().untilMillis(), completeUntilMillis());
+        long now = batch.receivedMillis();
+        long nanos = calls.loop.nanos();
+        // Each stands still in some pauses, but hardly both.
+        long elapsed = Math.max((nanos - lastNanos) / 1_000_000, batch.page().clusterMillis() - clusterMillis);
+        if (now < latest - CLOCK_STEP_MILLIS) {
+            rewind(now, "gone back from " + Instant.ofEpochMilli(latest));
+        } else if (lastMillis != 0 && now - lastMillis > 2 * elapsed + CLOCK_LEAP_MILLIS) {
+            rewind(latest, "leapt from " + Instant.ofEpochMilli(lastMillis));
+        }
+        lastMillis = now;
+        lastNanos = nanos;
+    }
+
+    private void rewind(long millis, String how) {
+        calls.note("This machine's clock has " + how + ". No later time can be restored until a new base is whole.");
+        basesGivenUp++;
+        catalog = catalog.rewound(millis);
+        shelf.commitWithLoss(catalog);
     }
 
     @Override
@@ -142,19 +180,38 @@ public final class Archiver implements StreamReader.Sink {
         }
         if (base == null && isBaseDue()) {
             long changesFrom = catalog.head().bytes();
-            ask(feed.beforeSnapshot(), opening -> {
-                baseWanted = false;
-                commit(catalog.withNewBase(opening, changesFrom));
-                calls.note("Reading base " + catalog.basesBegun() + ".");
-            });
+            ask(this::open, opening -> begin(opening, changesFrom));
         } else if (base != null) {
             readOn(base);
         }
     }
 
+    private CompletableFuture<Opening> open() {
+        return client.records(feed.beforeSnapshot())
+                .thenCompose(page -> client.survey().thenApply(homes -> new Opening(page, homes.cuts())));
+    }
+
+    /** Some ranges may have erased a drop before the base's changes begin, and others only after a time that it serves. So it has the cuts. */
+    private void begin(Opening opening, long changesFrom) {
+        baseWanted = false;
+        Catalog next = catalog.withNewBase(opening.page, changesFrom);
+        Base base = requireNonNull(next.unfinished());
+        Frame cuts = new Frame(
+                0,
+                0,
+                opening.page.clusterMillis(),
+                opening.cuts.entrySet().stream()
+                        .map(cut -> HistoryRecord.drop(0, Span.GROUND, cut.getKey(), cut.getValue(), true, 0))
+                        .toList());
+        shelf.append(base.series(), 0, cuts);
+        commit(next.withUnfinished(base.extended(cuts, opening.page)));
+        calls.note("Reading base " + catalog.basesBegun() + ".");
+    }
+
     private void readOn(Base base) {
         if (base.cursor() != null) {
-            ask(feed.after(base.cursor()), page -> extend(base, page));
+            Feed rest = feed.after(base.cursor());
+            ask(() -> client.records(rest), page -> extend(base, page));
         }
     }
 
@@ -177,13 +234,13 @@ public final class Archiver implements StreamReader.Sink {
         commit(catalog.withUnfinished(extended));
     }
 
-    private void ask(Feed question, Consumer<RecordPage> then) {
+    private <T> void ask(Supplier<CompletableFuture<T>> question, Consumer<T> then) {
         int givenUp = basesGivenUp;
         reading = true;
         calls.call(
-                () -> client.records(question),
+                question,
                 page -> answered(givenUp, () -> then.accept(page)),
-                expired -> answered(givenUp, () -> giveUpBase("its cursor has expired")));
+                expired -> answered(givenUp, () -> giveUpBase(StreamReader.causeOf(expired))));
     }
 
     private void answered(int givenUp, Runnable step) {

@@ -1,6 +1,7 @@
 package dev.meander.transfer.archive;
 
 import dev.meander.client.RecordPage;
+import dev.meander.protocol.HistoryRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,17 @@ public record Base(
         return changesPassed != 0;
     }
 
+    /** Whether it has lost all its times. Its files stay until it is as old as any that is pruned. */
+    boolean isGivenUp() {
+        return untilMillis != 0 && untilMillis < fromMillis;
+    }
+
     Base extended(Frame rows, RecordPage page) {
         return new Base(
                 number,
                 startTime,
                 changesFrom,
-                items + rows.records().size(),
+                items + rows.records().stream().filter(HistoryRecord::isOfItem).count(),
                 bytes + rows.bytes(),
                 page.newest() == 0 ? page.cursor() : null,
                 page.newest(),
@@ -72,6 +78,6 @@ public record Base(
                 changesPassed,
                 fromMillis,
                 fromClusterMillis,
-                millis);
+                Math.max(1, millis));
     }
 }

@@ -101,6 +101,16 @@ public record Catalog(
                 .orElse(null);
     }
 
+    /** Those that serve some time, or will. */
+    List<Base> inUse() {
+        return bases.stream().filter(base -> !base.isGivenUp()).toList();
+    }
+
+    /** Whether this base, and all before it, have been pruned. */
+    boolean hasPruned(long number) {
+        return !bases.isEmpty() && bases.getFirst().number() > number;
+    }
+
     /** No base needs the changes before this place. */
     long changesFrom() {
         return bases.isEmpty() ? 0 : bases.getFirst().changesFrom();
@@ -137,17 +147,14 @@ public record Catalog(
         return restarted(
                 null,
                 bases.stream()
-                        .filter(base -> timesOf(base).isPresent())
+                        .filter(Base::serves)
                         .map(base -> base.untilMillis() == 0 ? base.ended(head.untilMillis) : base));
     }
 
-    /** Only a new base may serve later times than this: the wall clock has gone back to it, or the changes after it are lost. */
+    /** Only a new base may serve later times than this: the wall clock has leapt from it or back to it, or the changes after it are lost. */
     Catalog rewound(long millis) {
         return restarted(
-                head.cursor,
-                broken().bases.stream()
-                        .filter(base -> base.fromMillis() <= millis)
-                        .map(base -> base.ended(Math.min(millis, base.untilMillis()))));
+                head.cursor, broken().bases.stream().map(base -> base.ended(Math.min(millis, base.untilMillis()))));
     }
 
     private Catalog restarted(@Nullable String cursor, Stream<Base> ended) {
@@ -177,16 +184,21 @@ public record Catalog(
     /** Without the bases that no moment from this cluster time on needs. The last that serves always stays. */
     Catalog pruned(long clusterMillis) {
         int first = 0;
-        while (first + 1 < bases.size()
-                && timesOf(bases.get(first + 1)).isPresent()
-                && bases.get(first + 1).fromClusterMillis() <= clusterMillis) {
-            first++;
+        for (int i = 1; i < bases.size(); i++) {
+            if (timesOf(bases.get(i)).isPresent() && bases.get(i).fromClusterMillis() <= clusterMillis) {
+                first = i;
+            }
         }
         return withBases(List.copyOf(bases.subList(first, bases.size())));
     }
 
-    Catalog without(Base lost) {
-        return withBases(bases.stream().filter(base -> !base.equals(lost)).toList());
+    /** For a base whose files are not whole. */
+    Catalog givingUp(Base lost) {
+        return lost.serves()
+                ? withBases(bases.stream()
+                        .map(base -> base.equals(lost) ? base.ended(0) : base)
+                        .toList())
+                : withUnfinished(null);
     }
 
     private Catalog withBases(List<Base> others) {

@@ -7,7 +7,7 @@ import java.util.List;
  * What one page of the feed has brought.
  *
  * @param receivedMillis as in {@link dev.meander.transfer.stream.Batch}, as is the next
- * @param clusterMillis the cluster time when it was received
+ * @param clusterMillis the cluster time from which deadlines counted when it was received
  */
 public record Frame(long receivedMillis, long completeUntilMillis, long clusterMillis, List<HistoryRecord> records) {
     /** A length and a checksum, and the three times. */

@@ -101,6 +101,7 @@ public final class Moment implements Source, Closeable {
     /** Reads, and so checks, all that the time needs. */
     @Override
     public void prepare(IntPredicate wanted) throws IOException {
+        close();
         int count = parts * bucketsPerPart;
         Buckets sorted = new Buckets(scratch, count, Runtime.getRuntime().maxMemory() / 4);
         buckets = sorted;

@@ -11,7 +11,7 @@ public final class Replay {
     private final long millis;
     private long place;
 
-    /** The least that the cluster time can have been at the time. It stands still while all machines are off. */
+    /** The least that the cluster time can have been at the time. It stands still while all machines are off, and may go back when most have rebooted. */
     private long clusterMillis;
 
     private boolean passedTime;
@@ -57,9 +57,11 @@ public final class Replay {
             }
         }
         if (!passedTime) {
-            passedTime = changes.receivedMillis() > millis;
-            clusterMillis =
-                    Math.max(clusterMillis, changes.clusterMillis() - Math.max(0, changes.receivedMillis() - millis));
+            long late = changes.receivedMillis() - millis;
+            passedTime = late > 0;
+            clusterMillis = passedTime
+                    ? Math.clamp(clusterMillis, changes.clusterMillis() - late, changes.clusterMillis())
+                    : changes.clusterMillis();
         }
         place += changes.bytes();
         return place < base.changesPassed() || changes.completeUntilMillis() < millis;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.primitives.Longs;
 import dev.meander.files.Durable;
@@ -18,13 +19,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -142,21 +146,23 @@ final class Series implements Closeable {
                         return;
                     }
                 }
+            } catch (NoSuchFileException e) {
+                throw new IllegalArgumentException(file(start) + " is missing", e);
             }
         }
     }
 
-    /** Reads every file between two places, and names each that is not whole. */
-    List<String> check(long from, long to) throws IOException {
+    /** Reads every file between two places, and names each that is not whole, by the place at which it should end. */
+    NavigableMap<Long, String> check(long from, long to) throws IOException {
         List<Long> borders = new ArrayList<>(List.of(from));
         borders.addAll(starts().subSet(from, false, to, false));
         borders.add(to);
-        List<String> faults = new ArrayList<>();
+        NavigableMap<Long, String> faults = new TreeMap<>();
         for (int i = 1; i < borders.size(); i++) {
             try {
                 read(borders.get(i - 1), borders.get(i), _ -> true);
             } catch (IllegalArgumentException damage) {
-                faults.add(String.valueOf(damage.getMessage()));
+                faults.put(borders.get(i), String.valueOf(damage.getMessage()));
             }
         }
         return faults;
@@ -215,14 +221,14 @@ final class Series implements Closeable {
     }
 
     private NavigableSet<Long> starts() throws IOException {
-        NavigableSet<Long> starts = new TreeSet<>();
-        if (Files.isDirectory(dir)) {
-            ShareFolder.names(dir).stream()
+        try {
+            return ShareFolder.names(dir).stream()
                     .filter(FILE.asMatchPredicate())
                     .map(Long::valueOf)
-                    .forEach(starts::add);
+                    .collect(toCollection(TreeSet::new));
+        } catch (NoSuchFileException none) {
+            return new TreeSet<>();
         }
-        return starts;
     }
 
     private Path file(long start) {

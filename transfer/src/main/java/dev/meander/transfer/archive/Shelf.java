@@ -13,6 +13,11 @@ public interface Shelf {
     /** Atomic and durable. It then deletes what the catalog no longer needs. */
     void commit(Catalog catalog);
 
+    /** Likewise, for one that gives up some times. The cause may pass, so the last catalog is kept beside it. */
+    default void commitWithLoss(Catalog catalog) {
+        commit(catalog);
+    }
+
     /**
      * Gives the frames between two places, until the reader returns false.
      *

@@ -11,6 +11,9 @@
  * <p><b>Times</b> are wall times, since causal time leaps at restarts and stands still in pauses. A change is replayed if the archive had received
  * it by the time, or else if its leader's clock had not passed that. The second rule serves the times in which the archive was away.
  *
+ * <p><b>Only age deletes a base</b> that has been whole. One that loses its times, to a missing file or a wrong clock, stays until it would have been
+ * pruned, and so does the catalog that had them.
+ *
  * <p><b>A crash</b> undoes what has been appended since the catalog was last replaced, along with the cursors, which are in it. The cluster is told
  * only times that a saved catalog has.
  */

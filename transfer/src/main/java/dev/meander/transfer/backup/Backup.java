@@ -11,6 +11,7 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
+import dev.meander.files.Presence;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
 import dev.meander.transfer.Definitions;
@@ -131,7 +132,7 @@ public final class Backup {
     }
 
     private void refuseStrangers() throws IOException {
-        if (!Files.exists(dir)) {
+        if (!Presence.exists(dir)) {
             return;
         }
         for (String file : Contents.files(dir)) {
@@ -149,7 +150,7 @@ public final class Backup {
 
     /** This share's plan, if it has one. Refuses a folder in which this cluster's backup cannot go on. */
     private Optional<Manifest> begun(List<String> servers) throws IOException {
-        List<String> files = Files.exists(dir) ? Contents.files(dir) : List.of();
+        List<String> files = Presence.exists(dir) ? Contents.files(dir) : List.of();
         List<Manifest> manifests = Contents.manifests(dir, files);
         if (!manifests.stream().allMatch(manifest -> manifest.isOfCluster(servers))) {
             throw refusal("holds a backup of another cluster");

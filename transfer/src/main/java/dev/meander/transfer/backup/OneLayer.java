@@ -59,15 +59,30 @@ public record OneLayer(Source whole, String layer, String into) implements Sourc
     @Override
     public void prepare(IntPredicate wanted) throws IOException {
         whole.prepare(wanted);
-        AtomicBoolean found = new AtomicBoolean(!IntStream.range(0, parts()).allMatch(wanted));
-        for (int part = 0; part < parts() && !found.get(); part++) {
-            read(part, _ -> found.set(true));
+        if (hasItemIn(wanted)) {
+            return;
+        }
+        IntPredicate others = wanted.negate();
+        boolean isInOthers = false;
+        if (IntStream.range(0, parts()).anyMatch(others)) {
+            whole.prepare(_ -> true);
+            isInOthers = hasItemIn(others);
         }
         checkArgument(
-                found.get(),
+                isInOthers,
                 "the layer %s has no item %s",
                 layer,
                 time().map(time -> "at " + time).orElse("in this backup"));
+    }
+
+    private boolean hasItemIn(IntPredicate parts) throws IOException {
+        AtomicBoolean found = new AtomicBoolean();
+        for (int part = 0; part < parts() && !found.get(); part++) {
+            if (parts.test(part)) {
+                read(part, _ -> found.set(true));
+            }
+        }
+        return found.get();
     }
 
     @Override

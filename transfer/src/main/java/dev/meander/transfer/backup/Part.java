@@ -10,6 +10,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.meander.client.Item;
+import dev.meander.files.Presence;
 import dev.meander.geo.Geometry;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
@@ -79,7 +80,7 @@ record Part(Path file, String identity) {
 
     /** Reads the whole file. Empty if it is missing, cut, damaged or another part. */
     Optional<Summary> check() throws IOException {
-        long bytes = Files.isRegularFile(file) ? Files.size(file) : 0;
+        long bytes = Presence.exists(file) ? Files.size(file) : 0;
         if (bytes < COUNTS_BYTES + CHECKSUM_BYTES) {
             return Optional.empty();
         }

@@ -39,7 +39,7 @@ public interface Source {
     }
 
     /**
-     * Before any part is read. Only the wanted ones will be.
+     * Before any part is read. Only the wanted ones will be, until it is prepared again.
      *
      * @throws IllegalArgumentException if it is damaged
      */

@@ -101,8 +101,8 @@ final class DefinitionCopier {
     private CompletableFuture<Comparison> compare() {
         AsyncClient client = standby.client();
         CompletableFuture<HomeSurvey> homes = source.client().survey();
-        return Definitions.read(source.client(), homes, false)
-                .thenCombine(Definitions.read(client, client.survey(), false), (wanted, had) -> {
+        return Definitions.readLayers(source.client(), homes)
+                .thenCombine(Definitions.readLayers(client, client.survey()), (wanted, had) -> {
                     source.requireSound(homes.join());
                     return new Comparison(changes(wanted, had), homes.join().clock());
                 });

@@ -2,6 +2,7 @@ package dev.meander.transfer.stream;
 
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Feed;
+import dev.meander.client.MeanderException;
 import dev.meander.client.RecordPage;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -83,10 +84,13 @@ public final class StreamReader {
                 expired -> whenSinkIsFree(() -> {
                     marks.clear();
                     completeUntilMillis = 0;
-                    sink.gap(
-                            String.valueOf(expired.getMessage()).replace("; start again from a snapshot", ""),
-                            () -> calls.begin(() -> read(null)));
+                    sink.gap(causeOf(expired), () -> calls.begin(() -> read(null)));
                 }));
+    }
+
+    /** Without the advice, which is for programs. */
+    public static String causeOf(MeanderException expired) {
+        return String.valueOf(expired.getMessage()).replace("; start again from a snapshot", "");
     }
 
     private void received(RecordPage page, long beganMillis, long beganNanos, long readNanos) {

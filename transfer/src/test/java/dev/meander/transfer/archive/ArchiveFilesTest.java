@@ -11,8 +11,12 @@ import dev.meander.client.RecordPage;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
+import dev.meander.transfer.Definitions;
+import dev.meander.transfer.SealedJson;
+import dev.meander.transfer.backup.OneLayer;
 import dev.meander.transfer.backup.Share;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -27,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** An archive with a base of one item, and three files of changes with one put each. */
 class ArchiveFilesTest {
     private static final Instant LAST = Instant.ofEpochMilli(3000);
+
+    record DefinitionsOf070(int format, Definitions definitions) {}
 
     @TempDir
     Path dir;
@@ -47,6 +53,9 @@ class ArchiveFilesTest {
             folder.commit(
                     catalog.withUnfinished(base.extended(frame(0), page(1)).passed(frame(1).bytes(), 1000, 1000)));
         }
+        Files.write(
+                into.resolve("archive.definitions.json"),
+                new SealedJson("archive", "definitions", 1).encode(new DefinitionsOf070(1, Definitions.NONE)));
         for (int second = 1; second <= 3; second++) {
             append(into, second, true);
         }
@@ -122,6 +131,83 @@ class ArchiveFilesTest {
         assertThat(ids(Instant.ofEpochMilli(1000))).containsExactlyInAnyOrder("0", "1");
     }
 
+    @Test
+    void aFolderThatCannotBeReadIsNotTakenForLost() throws IOException {
+        Path base = dir.resolve("base-1");
+        Path away = Files.move(base, dir.resolve("away"));
+        Files.createSymbolicLink(base, base);
+        assertThatThrownBy(() -> Archive.write(dir, Share.WHOLE)).isInstanceOf(FileSystemException.class);
+
+        Files.move(away, deleted(base));
+        assertThat(ids(LAST)).hasSize(4);
+    }
+
+    @Test
+    void changesThatAreMissingAtAStartCostNoBase() throws IOException {
+        Path away = Files.move(dir.resolve(Catalog.CHANGES), dir.resolve("away"));
+        Archive.write(dir, Share.WHOLE).close();
+        Archive.write(dir, Share.WHOLE).close();
+        assertThat(new Archive(dir).periods()).isEmpty();
+
+        Files.move(away, dir.resolve(Catalog.CHANGES));
+        Files.move(dir.resolve("archive.set-aside-1.json"), deleted(dir.resolve("archive.json")));
+        assertThat(ids(LAST)).hasSize(4);
+    }
+
+    @Test
+    void missingDefinitionsAreDamage() throws IOException {
+        String file = deleted(dir.resolve("archive.definitions.json")).toString();
+
+        assertThat(new Archive(dir).check()).singleElement().asString().contains(file);
+        assertThatThrownBy(() -> ids(LAST)).hasMessageContaining(file);
+    }
+
+    @Test
+    void whatIsPrunedDuringACheckIsNoDamage() throws IOException {
+        Archive reader = new Archive(dir);
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            long end = folder.catalog().head().bytes();
+            Catalog catalog = folder.catalog().withNewBase(page(3), end - frame(3).bytes());
+            folder.commit(
+                    catalog.withUnfinished(requireNonNull(catalog.unfinished()).passed(end, 3000, 3000)));
+            folder.commit(folder.catalog().pruned(3000));
+        }
+
+        assertThat(dir.resolve("base-1")).doesNotExist();
+        assertThat(reader.check()).isEmpty();
+    }
+
+    @Test
+    void deadlinesCountFromAClusterTimeThatHasGoneBack() throws IOException {
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            for (Frame frame :
+                    List.of(new Frame(4000, 4000, 1500, List.of()), new Frame(5000, 5000, 2500, List.of()))) {
+                folder.append(Catalog.CHANGES, folder.catalog().head().bytes(), frame);
+                folder.commit(folder.catalog().extended(frame, page(5)));
+            }
+
+            assertThat(new Replay(folder, 3500).run(_ -> {})).isEqualTo(1500);
+            assertThat(new Replay(folder, 4500).run(_ -> {})).isEqualTo(2000);
+        }
+    }
+
+    @Test
+    void everyShareOfARestoreKnowsWhetherTheLayerHasAnyItem() throws IOException {
+        try (Moment moment = new Archive(dir).at(LAST, null, scratch)) {
+            for (int part = 0; part < moment.parts(); part++) {
+                int own = part;
+                new OneLayer(moment, "bikes", "bikes").prepare(other -> other == own);
+            }
+            assertThatThrownBy(() -> new OneLayer(moment, "bike", "bike").prepare(part -> part % 2 == 0))
+                    .hasMessageContaining("has no item");
+        }
+    }
+
+    private static Path deleted(Path file) throws IOException {
+        Files.delete(file);
+        return file;
+    }
+
     private List<String> ids(Instant time) throws IOException {
         List<String> ids = new ArrayList<>();
         try (Moment moment = new Archive(dir).at(time, null, scratch)) {
@@ -161,7 +247,9 @@ class ArchiveFilesTest {
 
     private static List<Path> files(Path folder) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
-            return files.filter(file -> Files.isRegularFile(file) && !file.endsWith("archive.lock"))
+            return files.filter(file -> Files.isRegularFile(file)
+                            && !file.endsWith("archive.lock")
+                            && !file.endsWith("archive.reserve"))
                     .sorted()
                     .toList();
         }

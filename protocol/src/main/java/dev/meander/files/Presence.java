@@ -1,14 +1,14 @@
-package dev.meander.storage;
+package dev.meander.files;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** Whether a file exists. {@code Files.exists} also says no when it cannot tell, as in a folder that it may not read. */
-final class Presence {
+public final class Presence {
     private Presence() {}
 
-    static boolean exists(Path path) throws IOException {
+    public static boolean exists(Path path) throws IOException {
         try {
             path.getFileSystem().provider().checkAccess(path);
             return true;
