@@ -313,16 +313,19 @@ public final class Attributes {
 
     /**
      * A field that holds a double is compared as one. Release 0.4.0 rounded large whole numbers to doubles, so such a field
-     * stands for every number that rounds to it.
+     * stands for every number that rounds to it. The exception is 2^63, which is beyond all longs, and is still stored so.
      */
     private static double compareNumbers(byte[] field, int at, byte[] other, int otherAt) {
         double number = number(field, at);
         double difference = number - number(other, otherAt);
-        if (difference != 0 || !isLong(field, at)) {
+        if (difference != 0) {
             return difference;
         }
-        // They round to the same whole number, and a double is that number. Only 2^63 is beyond all longs.
-        return number == 0x1p63 && !isLong(other, otherAt) ? -1 : Long.compare(whole(field, at), whole(other, otherAt));
+        // They round to the same number, and a double is that number.
+        if (number == 0x1p63 && isLong(field, at) != isLong(other, otherAt)) {
+            return isLong(field, at) ? -1 : 1;
+        }
+        return isLong(field, at) ? Long.compare(whole(field, at), whole(other, otherAt)) : 0;
     }
 
     private static boolean isLong(byte[] bytes, int at) {

@@ -221,7 +221,7 @@ class FieldsTest {
                 assertThat((int) Math.signum(Attributes.compareValues(entries.get(i), 0, entries.get(j), 0)))
                         .as("%s and %s", exact.get(i), exact.get(j))
                         .isEqualTo(
-                                i < unrounded
+                                i < unrounded || exact.get(i).doubleValue() == 0x1p63
                                         ? exact.get(i).compareTo(exact.get(j))
                                         : Double.compare(
                                                 exact.get(i).doubleValue(),
@@ -233,14 +233,24 @@ class FieldsTest {
     @Test
     void aNumberThatWasRoundedAsItWasStoredStillEqualsTheTextThatWroteIt() {
         for (long written :
-                new long[] {1700000000123456800L, 1700000000123456789L, -9007199254740993L, Long.MAX_VALUE}) {
+                new long[] {1700000000123456800L, 1700000000123456789L, -9007199254740993L, Long.MAX_VALUE - 512}) {
             ByteString stored = ByteString.copyFrom(asDouble("n", (double) written));
             assertThat(List.of("=", "!=", "<", "<=", ">", ">="))
                     .filteredOn(symbol -> Filter.ALL.and("n" + symbol + written).matches(stored))
                     .containsExactly("=", "<=", ">=");
             assertThat(Filter.ALL.and("n>" + (written - 2048)).matches(stored)).isTrue();
         }
-        assertThat(holds(Filter.ALL.and("n", "<", 0x1p63), "n", Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void twoToThe63IsAboveEveryLong() {
+        for (long below : new long[] {Long.MAX_VALUE, Long.MAX_VALUE - 511}) {
+            assertThat(List.of("=", "!=", "<", "<=", ">", ">="))
+                    .filteredOn(symbol -> holds(Filter.ALL.and("n" + symbol + below), "n", 0x1p63))
+                    .containsExactly("!=", ">", ">=");
+            assertThat(holds(Filter.ALL.and("n", "<", 0x1p63), "n", below)).isTrue();
+        }
+        assertThat(holds(Filter.ALL.and("n", "=", 0x1p63), "n", 0x1p63)).isTrue();
     }
 
     @Test
