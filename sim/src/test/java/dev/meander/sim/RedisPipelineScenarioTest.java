@@ -3,12 +3,16 @@ package dev.meander.sim;
 import static dev.meander.sim.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Write;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A pipeline's commands run side by side, and its caller cannot tell. */
 class RedisPipelineScenarioTest {
@@ -59,6 +63,28 @@ class RedisPipelineScenarioTest {
                 message -> message.hasLocate() && stage.world.now() < until ? Message.getDefaultInstance() : message);
 
         assertThat(caller.callAndPing("GEODIST bikes a a", "ZREM bikes a")).containsExactly("$6", "0.0000", ":1");
+    }
+
+    /** The first read is held up until the member has been removed, and the second would have been answered before that. */
+    @ParameterizedTest
+    @CsvSource({
+        "ZSCORE bikes a, ZSCORE bikes a",
+        "ZSCORE bikes a, ZCARD bikes",
+        "ZCARD bikes, ZSCORE bikes a",
+        "ZCARD bikes, GEOSEARCH bikes FROMLONLAT 2 48 BYRADIUS 1 km"
+    })
+    void aReadShowsNothingOlderThanTheReadBeforeIt(String first, String second) {
+        caller.call("GEOADD bikes 2 48 a");
+        stage.cluster.network.setCensor(message -> message.hasLocate() ? Message.getDefaultInstance() : message);
+        caller.send(first);
+        stage.world.runFor(20 * MILLIS);
+        stage.cluster.network.setCensor(message -> message);
+        caller.send(second);
+        stage.world.runFor(20 * MILLIS);
+        CompletableFuture<?> removal = stage.client.client.write(Write.delete("bikes", "a"));
+        stage.cluster.await("the removal", 5, removal::isDone);
+
+        assertThat(caller.replies(2)).isSubsetOf("$-1", ":0", "*0");
     }
 
     @Test

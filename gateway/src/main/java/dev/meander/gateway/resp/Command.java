@@ -28,7 +28,11 @@ record Command(
         LOOKUP,
         /** Reads any member of its keys. */
         READ,
-        WRITE
+        WRITE;
+
+        boolean isLocal() {
+            return this == GREETING || this == LOCAL;
+        }
     }
 
     private static final int ANY = Integer.MAX_VALUE;
@@ -74,7 +78,7 @@ record Command(
     }
 
     boolean isLocal() {
-        return kind == Kind.GREETING || kind == Kind.LOCAL;
+        return kind.isLocal();
     }
 
     /** Scripts are not called unknown commands, since Redisson then sends them again without end. */

@@ -75,7 +75,7 @@ final class ReadCommands {
 
     /** As {@link #locate}, in the member's turn. */
     private static CompletableFuture<Optional<Point>> lookUp(RespConnection connection, String layer, String member) {
-        return connection.turns.read(layer, member, connection.worker.loop(), () -> locate(connection, layer, member));
+        return connection.turns.take(layer, member, connection.worker.loop(), () -> locate(connection, layer, member));
     }
 
     static CompletableFuture<Optional<Point>> locate(RespConnection connection, String layer, String member) {

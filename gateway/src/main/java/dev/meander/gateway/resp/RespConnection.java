@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a pipeline so that the caller cannot tell it from one command at a time. Commands run side by side, but those of one
- * member take {@link Turns}, a key is not searched while it is written ({@link RunningKeys}), and replies leave in order.
+ * member take {@link Turns}, a search has its key to itself ({@link RunningKeys}), and replies leave in order.
  */
 public final class RespConnection extends Connection {
     /** Bounds the commands that run at once. A heavier command runs alone. */

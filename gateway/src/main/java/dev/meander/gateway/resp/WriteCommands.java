@@ -65,7 +65,7 @@ final class WriteCommands {
                 connection,
                 RespConnection.MAX_WEIGHT,
                 additions,
-                addition -> connection.turns.write(
+                addition -> connection.turns.take(
                         layer, addition.id, connection.worker.loop(), () -> add(connection, writer, addition)));
     }
 
@@ -78,7 +78,7 @@ final class WriteCommands {
                 arguments.rest(rest -> Write.delete(layer, rest.member())),
                 write -> connection
                         .turns
-                        .write(layer, write.id(), connection.worker.loop(), () -> writer.write(write))
+                        .take(layer, write.id(), connection.worker.loop(), () -> writer.write(write))
                         .thenApply(Outcome::existed));
     }
 
