@@ -133,7 +133,7 @@ final class ItemCommands {
                 names = "--geometry",
                 paramLabel = "FILE",
                 description =
-                        "Make it a shape, with this GeoJSON Polygon or MultiPolygon; - for input. LAT and LON then default to a point inside.")
+                        "Make it a shape, with this GeoJSON Polygon or MultiPolygon; - for input. In a put or an upsert, LAT and LON then default to a point inside.")
         private @Nullable Path geometryFile;
 
         @Option(
@@ -145,8 +145,9 @@ final class ItemCommands {
         @Option(names = "--outside", paramLabel = "LAYER", description = "Likewise, only if it is in none.")
         private List<String> outside = new ArrayList<>();
 
-        /** Adds the position and the geometry that were given. */
-        final Write placed(Write bare, @Nullable Double lat, @Nullable Double lon) throws IOException {
+        /** Adds the position and the geometry that were given. Only a write that may insert needs a position. */
+        final Write placed(Write bare, boolean mayInsert, @Nullable Double lat, @Nullable Double lon)
+                throws IOException {
             checkArgument((lat == null) == (lon == null), "give LAT and LON together");
             Write write = bare;
             if (geometryFile != null) {
@@ -155,8 +156,10 @@ final class ItemCommands {
                                         ? terminal().in().readAllBytes()
                                         : Files.readAllBytes(geometryFile))
                         .toGeometry();
-                write = write.geometry(geometry)
-                        .at(geometry.inside().lat(), geometry.inside().lon());
+                write = write.geometry(geometry);
+                write = mayInsert
+                        ? write.at(geometry.inside().lat(), geometry.inside().lon())
+                        : write;
             }
             return lat == null || lon == null ? write : write.at(lat, lon);
         }
@@ -249,7 +252,7 @@ final class ItemCommands {
                 throw new IllegalArgumentException("give only one of --if-absent, --if-present and --if-version");
             }
             checkArgument(lat != null || hasGeometry(), "give LAT and LON, or --geometry");
-            Write write = placed(Write.put(layer, id, 0, 0, new byte[0]), lat, lon);
+            Write write = placed(Write.put(layer, id, 0, 0, new byte[0]), true, lat, lon);
             return save(ifAbsent ? write.ifAbsent() : ifPresent ? write.ifPresent() : write, text, List.of());
         }
     }
@@ -282,7 +285,7 @@ final class ItemCommands {
         @Override
         public Integer call() throws IOException {
             checkArgument(!(noGeometry && hasGeometry()), "give --geometry or --remove-geometry, not both");
-            Write write = placed(Write.patch(layer, id), lat, lon);
+            Write write = placed(Write.patch(layer, id), upsert, lat, lon);
             write = noGeometry ? write.geometry(null) : write;
             for (Map.Entry<String, String> amount : byName("--add", amounts).entrySet()) {
                 write = write.add(amount.getKey(), FieldValues.number(amount.getValue()));

@@ -55,6 +55,7 @@ class ShapesOverHttpTest {
                 .ok();
         http.send("PATCH", path, "{'geometry':" + WEST + "}").ok();
         assertThat(lookUp("parks", 60.5, "").at("/items/0/value").asString()).isEqualTo("first");
+        assertThat(http.get(path).ok().get("lat").asDouble()).isEqualTo(1);
 
         String large = "x".repeat(1 << 20);
         http.send("PATCH", path, "{'value':'" + large + "'}").ok();

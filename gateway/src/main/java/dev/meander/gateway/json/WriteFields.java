@@ -150,7 +150,7 @@ public final class WriteFields {
         agree("layer", this.layer, layer);
         agree("id", this.id, id);
         Geometry outline = geometry == null ? null : geometry.toGeometry();
-        if (outline != null && lat == null && lon == null && !op.equals("delete")) {
+        if (outline != null && lat == null && lon == null && (op.equals("put") || upsert)) {
             lat = outline.inside().lat();
             lon = outline.inside().lon();
         }
