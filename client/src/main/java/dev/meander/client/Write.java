@@ -267,6 +267,12 @@ public final class Write {
         return !spec.extras.key().isEmpty();
     }
 
+    /** Whether it {@linkplain #add adds} to any field. */
+    public boolean adds() {
+        Patch patch = spec.extras.patch();
+        return patch != null && !patch.getAdd().isEmpty();
+    }
+
     /** For a gateway: about how many bytes of the heap its conditions take, which may be many times their text. */
     public int conditionMemory() {
         return spec.extras.where().memory();

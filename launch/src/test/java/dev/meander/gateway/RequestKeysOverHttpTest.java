@@ -88,6 +88,31 @@ class RequestKeysOverHttpTest {
     }
 
     @Test
+    void anotherBatchUnderTheSameHeaderAppliesNoAddAgain() {
+        String add = "{'op':'patch','layer':'rebatched','id':'a','lat':1,'lon':2,'upsert':true,'add':{'n':1}}";
+        http.send("POST", "/v1/batch", "{'writes':[{'lat':'x'}," + add + "]}", KEY, "k")
+                .ok();
+
+        JsonNode error = http.send("POST", "/v1/batch", "{'writes':[" + add + "]}", KEY, "k")
+                .ok()
+                .at("/results/0/error");
+
+        assertThat(error.toString()).contains("invalid", "another request");
+        assertThat(http.get(Http.item("rebatched", "a")).ok().at("/fields/n").asInt())
+                .isOne();
+    }
+
+    @Test
+    void aQuotedKeyIsTheSameAsTheBareOne() {
+        String path = Http.item("quoted", "a");
+        JsonNode put = http.send("PUT", path, "{'lat':1,'lon':2}", KEY, "a\"b").ok();
+
+        assertThat(http.send("PUT", path, "{'lat':1,'lon':2}", KEY, "\"a\\\"b\"")
+                        .ok())
+                .hasToString(replayOf(put));
+    }
+
+    @Test
     void aKeyThatCannotHoldIsRefused() {
         String path = Http.item("misused", "a");
         String body = "{'lat':1,'lon':2}";

@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
@@ -107,6 +108,53 @@ class RequestKeyScenarioTest {
                 .allSatisfy(other -> assertThat(code(repeat(other.key("k")))).isEqualTo(ErrorCode.INVALID));
         assertThat(repeat(Write.put("bikes", "c", 1, 2, new byte[0]).key("k")).replayed())
                 .isFalse();
+    }
+
+    @Test
+    void tooManyFieldsAreReplayedForAMissingItemToo() {
+        Map<String, Object> many = IntStream.range(0, 16).boxed().collect(Collectors.toMap(i -> "f" + i, i -> i));
+        Write upsert = booking(0, "k").fields(many);
+
+        assertThat(List.of(first(upsert), repeat(upsert)))
+                .extracting(RequestKeyScenarioTest::code)
+                .containsOnly(ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void aPositionIsTheSameHoweverItIsSpelled() {
+        Outcome saved = first(Write.put("bikes", "b", 0.0, 180, new byte[0]).key("k"));
+
+        assertThat(repeat(Write.put("bikes", "b", -0.0, -180, new byte[0]).key("k")))
+                .isEqualTo(replayOf(saved));
+    }
+
+    @Test
+    void aRepeatThatWaitedInAGatewayUntilItsKeyWasForgottenIsLeftInDoubt() {
+        use(new Stage(1, 3, Map.of("keys.retention-ms", "10000")));
+        AsyncClient paused = second.client.onBehalfOf(new SentAt(second.loop.nanos()));
+        first(booking(0, "k"));
+        stage.world.runFor(60 * SECONDS);
+
+        assertThat(code(outcomeOf(paused.write(booking(0, "k"))))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(get("lockers", "l0").orElseThrow().fields()).containsEntry("taken", 1.0);
+    }
+
+    /** The fence refuses the put, and would let the add pass. */
+    @Test
+    void noWriteOfABatchPassesOneThatItsRepeatWouldApply() {
+        List<Write> batch = List.of(
+                Write.put("lockers", "l0", 1, 2, new byte[0]).key("1"),
+                Write.patch("lockers", "l0").add("taken", 1).key("2"));
+        stage.world.runFor(SECONDS);
+        AsyncClient slow = second.client.onBehalfOf(new SentAt(second.loop.nanos()));
+        stage.world.runFor(SECONDS);
+        first(Write.put("lockers", "l0", 3, 4, new byte[0]));
+
+        assertThat(await(slow.batch(batch)))
+                .extracting(RequestKeyScenarioTest::code)
+                .containsOnly(ErrorCode.UNAVAILABLE);
+        assertThat(await(second.client.batch(batch))).allMatch(Outcome::saved);
+        assertThat(get("lockers", "l0").orElseThrow().fields()).containsEntry("taken", 1.0);
     }
 
     @Test

@@ -40,7 +40,7 @@ public record Cors(List<String> origins) {
     void share(HttpHeaders request, HttpHeaders response) {
         if (allows(request)) {
             response.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, request.get(HttpHeaderNames.ORIGIN))
-                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, RequestIds.HEADER);
+                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, RequestIds.HEADER + ", retry-after");
         }
     }
 

@@ -19,18 +19,15 @@ import dev.meander.wire.AccessGrant.Right;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reading and writing items by name. */
 final class ItemCalls {
@@ -110,8 +107,7 @@ final class ItemCalls {
             }
             built.accept(memoryOf(entry));
         });
-        Consumer<List<WriteFields.Entry>> send =
-                entries -> batch(exchange, key == null ? entries : keyed(entries, key), folding);
+        Consumer<List<WriteFields.Entry>> send = entries -> batch(exchange, entries, key, folding);
         // A short outline may take long to build.
         if (BackgroundParse.isSmall(body) && Bytes.indexOf(body, COORDINATES) >= 0) {
             BackgroundParse.start(exchange, parse, send);
@@ -120,32 +116,16 @@ final class ItemCalls {
         }
     }
 
-    /** Those without a key of their own get one from the request's. */
-    private static List<WriteFields.Entry> keyed(List<WriteFields.Entry> entries, String key) {
-        IntFunction<String> keys = KeyHeader.ofEachWrite(key);
-        return IntStream.range(0, entries.size())
-                .mapToObj(position -> {
-                    WriteFields.Entry entry = entries.get(position);
-                    Write write = entry.write();
-                    return write == null || write.hasKey()
-                            ? entry
-                            : new WriteFields.Entry(entry.delete(), write.key(keys.apply(position)), null);
-                })
-                .toList();
-    }
-
     /** Beyond what its text has been counted as. */
     private static int memoryOf(WriteFields.Entry entry) {
         Write write = entry.write();
         return RESULT_BYTES + (write == null ? 0 : write.conditionMemory());
     }
 
-    private static void batch(Exchange exchange, List<WriteFields.Entry> entries, UnaryOperator<Write> folding) {
-        List<Write> writes = entries.stream()
-                .map(WriteFields.Entry::write)
-                .filter(Objects::nonNull)
-                .map(folding)
-                .toList();
+    private static void batch(
+            Exchange exchange, List<WriteFields.Entry> entries, @Nullable String key, UnaryOperator<Write> folding) {
+        KeyedBatch batch = new KeyedBatch(entries, key);
+        List<Write> writes = batch.writes.stream().map(folding).toList();
         exchange.setLayers(Lists.transform(writes, Write::layer));
         exchange.reply(exchange.writer().batch(writes).thenApply(outcomes -> {
             outcomes.stream()
@@ -153,12 +133,7 @@ final class ItemCalls {
                     .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
                     .findFirst()
                     .ifPresent(error -> exchange.setPartFailed(error.code()));
-            Iterator<Outcome> sent = outcomes.iterator();
-            return Json.batch(
-                    entries,
-                    entries.stream()
-                            .map(entry -> entry.write() == null ? new Outcome(0, false, entry.error()) : sent.next())
-                            .toList());
+            return Json.batch(entries, batch.outcomes(outcomes));
         }));
     }
 

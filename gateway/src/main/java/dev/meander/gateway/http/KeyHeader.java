@@ -5,16 +5,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import com.google.common.hash.Hashing;
 import dev.meander.protocol.RequestLimits;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The header {@code Idempotency-Key}. */
 final class KeyHeader {
     private static final String NAME = "idempotency-key";
+    private static final Pattern QUOTED = Pattern.compile("\"((?:[^\"\\\\]|\\\\[\"\\\\])*+)\"");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
 
     private KeyHeader() {}
 
@@ -24,7 +26,7 @@ final class KeyHeader {
             return null;
         }
         List<String> all = headers.getAll(NAME);
-        byte[] bytes = all.getFirst().getBytes(ISO_8859_1);
+        byte[] bytes = unquoted(all.getFirst()).getBytes(ISO_8859_1);
         if (all.size() > 1) {
             throw invalid("a request has one Idempotency-Key at most");
         }
@@ -34,9 +36,9 @@ final class KeyHeader {
         return new String(bytes, UTF_8);
     }
 
-    /** The key of each write of a batch that has this header, by its position. A batch may write one item twice. */
-    static IntFunction<String> ofEachWrite(String key) {
-        String prefix = Hashing.sha256().hashString(key, UTF_8) + "/";
-        return position -> prefix + position;
+    /** The IETF's draft has the key as a quoted string, in which a backslash goes before a quote or a backslash. */
+    private static String unquoted(String value) {
+        Matcher quoted = QUOTED.matcher(value);
+        return quoted.matches() ? ESCAPE.matcher(quoted.group(1)).replaceAll("$1") : value;
     }
 }

@@ -1,5 +1,7 @@
 package dev.meander.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
@@ -12,11 +14,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Holds every write that has no outcome yet, and releases those of one name one at a time, in order. */
+/**
+ * Holds every write that has no outcome yet, and releases those of one name one at a time, in order.
+ *
+ * <p>Invariant: no keyed write passes an earlier one of its name and batch whose key has no recorded outcome. A repeat of the batch would
+ * apply the earlier one, and only replay the later.
+ */
 final class WriteOrder {
 
     /** The writes that wait behind the released one of their name. */
@@ -26,6 +35,9 @@ final class WriteOrder {
     }
 
     private static final Line NOBODY = new Line();
+
+    /** The errors that every repeat under the same key gets too. */
+    private static final Set<ErrorCode> RECORDED = Set.of(ErrorCode.CONFLICT, ErrorCode.NOT_FOUND, ErrorCode.TOO_LARGE);
 
     private final Map<ItemName, Line> lines = new HashMap<>();
     private final Consumer<PendingWrite> release;
@@ -121,11 +133,42 @@ final class WriteOrder {
         }
         end(pending);
         Line line = pending.shed ? null : lines.remove(pending.write.name);
+        List<PendingWrite> stopped = line == null ? List.of() : stopFollowers(line, pending, outcome);
         List<PendingWrite> late = line == null || line.waiting.isEmpty() ? List.of() : advance(line, pending, outcome);
         pending.report(outcome);
+        for (PendingWrite each : stopped) {
+            each.report(stoppedBy(requireNonNull(outcome.error())));
+        }
         for (PendingWrite each : late) {
             each.report(isInDoubt(outcome) ? heldUp(each.write.name) : swamped(each.write.name));
         }
+    }
+
+    /** Gives the keyed writes of its batch that may not go on after this outcome, which have ended. */
+    @SuppressWarnings("ReferenceEquality") // the very same call
+    private List<PendingWrite> stopFollowers(Line line, PendingWrite ended, Outcome outcome) {
+        MeanderException error = outcome.error();
+        if (error == null || RECORDED.contains(error.code()) || !ended.caller.isBulk() || !hasKey(ended)) {
+            return List.of();
+        }
+        Predicate<PendingWrite> follows = each -> each.caller == ended.caller && hasKey(each);
+        List<PendingWrite> stopped = line.waiting.stream().filter(follows).toList();
+        if (!stopped.isEmpty()) {
+            line.waiting.removeIf(follows);
+            stopped.forEach(this::end);
+        }
+        return stopped;
+    }
+
+    private static boolean hasKey(PendingWrite pending) {
+        return !pending.write.extras.key().isEmpty();
+    }
+
+    /** With the earlier write's code, which tells whether a repeat can help. */
+    private static Outcome stoppedBy(MeanderException earlier) {
+        ErrorCode code = earlier.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : earlier.code();
+        String reason = "not sent, since a keyed write of its item before it in the batch has failed: ";
+        return new Outcome(0, false, Errors.onLoop(code, reason + earlier.getMessage()));
     }
 
     private void end(PendingWrite pending) {

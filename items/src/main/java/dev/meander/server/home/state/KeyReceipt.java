@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Write;
 import java.nio.ByteBuffer;
+import java.util.stream.DoubleStream;
 
 /**
  * The outcome of a write that had a request key, and how that is stored. All numbers are big-endian.
@@ -45,10 +46,18 @@ public record KeyReceipt(long request, int flags, long version, ByteString field
                 .putBytes(write.getKey().asReadOnlyByteBuffer())
                 .hash()
                 .asBytes();
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(VERSION)
+                .putInt((int) (name.hash() >>> Integer.SIZE))
+                .put(identity, 0, IDENTITY_BYTES - Integer.BYTES)
+                .putLong(requestOf(write, write.getLat(), write.getLon()) << Byte.SIZE)
+                .array());
+    }
+
+    private static long requestOf(Write write, double lat, double lon) {
         Hasher request = Hashing.murmur3_128()
                 .newHasher()
-                .putDouble(write.getLat())
-                .putDouble(write.getLon())
+                .putDouble(lat)
+                .putDouble(lon)
                 .putLong(write.getIfVersion())
                 .putLong(write.getTtlMs())
                 .putInt(bits(
@@ -70,11 +79,7 @@ public record KeyReceipt(long request, int flags, long version, ByteString field
         }
         write.getInsideList().forEach(layer -> request.putInt(layer.length()).putUnencodedChars(layer));
         write.getOutsideList().forEach(layer -> request.putInt(-layer.length()).putUnencodedChars(layer));
-        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(VERSION)
-                .putInt((int) (name.hash() >>> Integer.SIZE))
-                .put(identity, 0, IDENTITY_BYTES - Integer.BYTES)
-                .putLong(request.hash().asLong() << Byte.SIZE)
-                .array());
+        return request.hash().asLong() << Byte.SIZE >>> Byte.SIZE;
     }
 
     private static int bits(boolean... flags) {
@@ -146,9 +151,17 @@ public record KeyReceipt(long request, int flags, long version, ByteString field
         return new KeyReceipt(request, flags, other, fields);
     }
 
-    /** Whether the write of this digest, which has the same item and key, asks for the same. */
-    public boolean isOf(ByteString digest) {
-        return digest.asReadOnlyByteBuffer().slice().getLong(IDENTITY_BYTES) >>> Byte.SIZE == request;
+    /** Whether this write, which has its digest and the same item and key, asks for the same. */
+    public boolean isOf(Write write) {
+        return write.getKeyDigest().asReadOnlyByteBuffer().slice().getLong(IDENTITY_BYTES) >>> Byte.SIZE == request
+                || spellingsOf(write.getLat())
+                        .anyMatch(lat ->
+                                spellingsOf(write.getLon()).anyMatch(lon -> requestOf(write, lat, lon) == request));
+    }
+
+    /** Stored hashes are of a coordinate's bits, in which 0 and 180 each have two forms. */
+    private static DoubleStream spellingsOf(double degrees) {
+        return degrees == 0 || Math.abs(degrees) == 180 ? DoubleStream.of(degrees, -degrees) : DoubleStream.of(degrees);
     }
 
     /** A recovery has found that the ground never took the change, or has lost it. */
@@ -157,7 +170,7 @@ public record KeyReceipt(long request, int flags, long version, ByteString field
     }
 
     public boolean hadTooManyFields() {
-        return (flags & TOO_MANY_FIELDS) != 0 && (flags & CONFLICT) != 0 && (flags & EXISTED) != 0;
+        return (flags & TOO_MANY_FIELDS) != 0 && (flags & CONFLICT) != 0;
     }
 
     public HomeRow.Receipt outcome() {

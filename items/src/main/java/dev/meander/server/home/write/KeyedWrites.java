@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>A write that is refused for load, an outage or its fence leaves no receipt, so its repeat is applied.
+ *
+ * <p>A caller repeats within the retention, but its request may then wait in a gateway for any time. One that has waited for longer than
+ * receipts outlast the retention, and finds none, is left in doubt. A refusal would say that its first try has changed nothing.
  */
 final class KeyedWrites {
     /** A receipt outlasts the retention by the period in which it was made, and by these for a repeat that waits on its way. */
@@ -51,6 +54,14 @@ final class KeyedWrites {
             Wire.KEY_IN_DOUBT,
             "a recovery may have lost the outcome of an earlier request with its key, so it was not made now; read the item,"
                     + " and write it without a key, with a condition"));
+
+    private static final WriteResult TOO_OLD = failed(Wire.failure(
+            Failure.Code.IN_DOUBT,
+            Wire.KEY_IN_DOUBT,
+            "it waited in the gateway for so long that the outcome of an earlier request with its key may be forgotten, so it was"
+                    + " not made now; repeat it if the key is younger than keys.retention-ms"));
+    private static final Failure FAILED_CONDITION =
+            Wire.failure(Failure.Code.CONFLICT, "the condition did not hold for the first request with this key");
 
     private final Services services;
     private final Supplier<HomeState> state;
@@ -82,9 +93,9 @@ final class KeyedWrites {
         }
         KeyReceipt receipt = keys.find(write.getKeyDigest());
         if (receipt == null) {
-            return keys.isInDoubt() ? IN_DOUBT : null;
+            return keys.isInDoubt() ? IN_DOUBT : mayHaveOutlastedItsReceipt(write) ? TOO_OLD : null;
         }
-        if (!receipt.isOf(write.getKeyDigest())) {
+        if (!receipt.isOf(write)) {
             return OTHER_REQUEST;
         }
         if (receipt.isUndone()) {
@@ -97,7 +108,16 @@ final class KeyedWrites {
                         .setExisted(true)
                         .build()
                 : HomeState.result(receipt.outcome());
-        return first.toBuilder().setReplayed(true).build();
+        WriteResult.Builder replay = first.toBuilder().setReplayed(true);
+        // A receipt does not say which condition it was.
+        return (first.getFailure().getCode() == Failure.Code.CONFLICT ? replay.setFailure(FAILED_CONDITION) : replay)
+                .build();
+    }
+
+    /** A gateway's fence is the only bound on when the caller sent the request. */
+    private boolean mayHaveOutlastedItsReceipt(Write write) {
+        return write.getFence() != 0
+                && services.clock().now() - write.getFence() > SPARE_PERIODS * KeyReceipts.PERIOD_NANOS / 1000;
     }
 
     /** For a write that is about to be logged: why there is no room for its key's receipt, or null. */
