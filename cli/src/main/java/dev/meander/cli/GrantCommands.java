@@ -226,20 +226,32 @@ final class GrantCommands {
         public Integer call() {
             try (MeanderClient client = cluster.connect()) {
                 List<AccessGrant> grants = new Grants(client).list();
+                List<AccessGrant> ended = new Grants(client).ended();
                 if (json) {
                     terminal()
                             .printJson(Map.of(
                                     "grants",
-                                    grants.stream().map(Listing::fields).toList()));
+                                    grants.stream()
+                                            .map(grant -> fields(grant, ended.contains(grant)))
+                                            .toList()));
                 } else {
                     grants.forEach(grant -> terminal()
                             .print(grant.getName() + "\t" + String.join(",", rights(grant)) + "\t"
                                     + Terminal.visible(String.join(",", grant.getLayersList()))
                                     + (grant.hasLimits() ? "\t" + describe(grant.getLimits()) : "")
-                                    + (end(grant) == null ? "" : "\tuntil " + end(grant))));
+                                    + (end(grant) == null ? "" : "\tuntil " + end(grant))
+                                    + (ended.contains(grant) ? "\tended" : "")));
                 }
             }
             return Exit.OK;
+        }
+
+        private static Map<String, Object> fields(AccessGrant grant, boolean ended) {
+            Map<String, Object> fields = fields(grant);
+            if (ended) {
+                fields.put("ended", true);
+            }
+            return fields;
         }
 
         private static Map<String, Object> fields(AccessGrant grant) {

@@ -453,6 +453,7 @@ class GrantsTest {
             Thread.sleep(200);
         }
         assertThat(http("read", "GET /v1/status")).contains("Grants that have ended");
+        assertThat(as("admin", "credentials", "grants").ok().out()).containsPattern("ferries\tuntil \\S+\tended");
 
         as("admin", "credentials", "renew", "ferries", "--days=30").ok();
 

@@ -39,6 +39,11 @@ public final class Grants {
         return AccessGrants.all(read().getTable());
     }
 
+    /** Those that allow nothing until they are renewed. A wrong clock may have ended one before its time. */
+    public List<AccessGrant> ended() {
+        return read().getTable().getEndedList();
+    }
+
     /** Gives the new token, which nobody else has, once every server that is up knows it. A name that is taken is a {@code CONFLICT}. */
     public String grant(String name, Collection<String> layers, Collection<AccessGrant.Right> rights) {
         return grant(name, layers, rights, Duration.ZERO);

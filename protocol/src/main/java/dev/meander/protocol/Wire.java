@@ -161,4 +161,10 @@ public final class Wire {
         }
         return found;
     }
+
+    /** Whether it is a history from that disk, and not from another at its address. A reply that names none is believed. */
+    public static boolean isHistoryFrom(long node, Message reply) {
+        long answering = reply.getHistoryReply().getNode();
+        return reply.hasHistoryReply() && (answering == 0 || answering == node);
+    }
 }

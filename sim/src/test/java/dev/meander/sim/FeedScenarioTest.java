@@ -17,6 +17,7 @@ import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.Wire;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -35,6 +36,7 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import java.time.Duration;
@@ -248,6 +250,69 @@ class FeedScenarioTest {
 
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(400);
+    }
+
+    @Test
+    void theNewestChangesAreCopiedFirst() {
+        Stage stage = new Stage(40, 6, Map.of("history.mb", "64"));
+        List<Machine> old = stage.cluster.machines.subList(0, 3);
+        stage.place(IN_PARIS, old);
+        followASlowCopy(stage);
+        stage.world.runFor(10 * SECONDS);
+        Feed lagging = BIKES.after(call(stage, BIKES).cursor());
+        stage.put(bike(1), PARIS);
+
+        stage.place(IN_PARIS, stage.cluster.machines.subList(3, 6));
+        stage.world.runFor(3 * SECONDS);
+        stage.cluster.network.setCensor(message -> old.stream()
+                        .anyMatch(machine -> machine.host().self().getId()
+                                == message.getHistoryReply().getNode())
+                ? message.toBuilder()
+                        .setFailure(Wire.failure(Failure.Code.UNAVAILABLE, "its disk is lost"))
+                        .build()
+                : message);
+
+        assertThat(call(stage, lagging).changes()).hasSize(1);
+    }
+
+    /** Sydney loses its majority with the two disks, and so goes on naming them. */
+    @Test
+    void disksThatAreNotMountedForAWhileEndNoCursor() {
+        Stage stage = twoCities(40, 7, NO_MERGES);
+        List<Machine> machines = stage.cluster.machines;
+        List<Machine> unmounted = machines.subList(1, 3);
+        stage.place(Key.CONTROL, machines.subList(4, 7));
+        stage.place(IN_PARIS, machines.subList(1, 4));
+        machines.get(3).stop(true);
+        Feed paris = BIKES.inCircle(PARIS.lat(), PARIS.lon(), 1000);
+        Feed lagging = paris.after(call(stage, paris).cursor());
+        stage.put(bike(0), PARIS);
+        stage.cluster.network.setCensor(
+                message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
+        stage.place(IN_PARIS, machines.subList(4, 7));
+        stage.place(IN_SYDNEY, machines.subList(0, 3));
+
+        Map<Machine, DiskImage> volumes = new LinkedHashMap<>();
+        for (Machine machine : unmounted) {
+            machine.stop(false);
+            volumes.put(machine, machine.drive.image.copy());
+            machine.wipe();
+            machine.start();
+        }
+        stage.world.runFor(SECONDS);
+        stage.cluster.network.setCensor(message -> message);
+        machines.get(3).wipe();
+        machines.get(3).start();
+        stage.world.runFor(20 * SECONDS);
+        assertThatThrownBy(() -> call(stage, lagging)).hasMessageContaining("cannot give it now");
+
+        volumes.forEach((machine, volume) -> {
+            machine.stop(false);
+            machine.restore(volume);
+            machine.start();
+        });
+        stage.world.runFor(30 * SECONDS);
+        assertThat(call(stage, lagging).changes()).hasSize(1);
     }
 
     @Test

@@ -19,9 +19,12 @@ import dev.meander.wire.HistoryCoverage.Tenure;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.Message;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,6 +37,9 @@ import java.util.stream.Stream;
  * <p>A <em>pass</em> takes all gaps together, earliest first, since a source reads its whole file for any keys. Nothing of
  * it is saved but the coverage, which shows what is left. It first copies what some server has of all layers. It then goes over the
  * remaining gaps again, for the layers that have not been thinned out.
+ *
+ * <p>That may take long, and nearly all cursors need only the last seconds. So whenever a replica has come, the <em>recent</em> ends of the gaps
+ * go first, also amid a pass. What no server gives of those is left to the pass.
  */
 final class Backfill {
     /** It rests so many times as long as each page took, which bounds its share of both servers. */
@@ -44,11 +50,18 @@ final class Backfill {
     /** After a pass in which some server could not answer. */
     private static final long RETRY_NANOS = 10_000_000_000L;
 
+    /** The lengths of the recent ends, in the order in which they are copied. */
+    private static final List<Duration> WINDOWS =
+            List.of(Duration.ofSeconds(5), Duration.ofSeconds(30), Duration.ofMinutes(5));
+
     private final Services services;
     private final Replicas replicas;
     private final HistoryLog log;
 
     private List<Gap> gaps = new ArrayList<>();
+    private List<Gap> recent = new ArrayList<>();
+    private Iterator<Duration> windows = Collections.emptyIterator();
+    private long tenuresSeenForRecent = -1;
 
     /** The nodes that have failed a call in this pass. */
     private final Set<Long> silent = new HashSet<>();
@@ -114,17 +127,16 @@ final class Backfill {
             gaps.clear();
             retryLater();
         }
+        findRecent();
+        if (!recent.isEmpty()) {
+            running = true;
+            askEarliest(recent, HistoryRecord.ALL_LAYERS);
+            return;
+        }
         gaps = gaps.stream().flatMap(this::askable).collect(toCollection(ArrayList::new));
         running = !gaps.isEmpty();
         if (running) {
-            Gap first = gaps.stream().min(Comparator.comparingLong(Gap::after)).orElseThrow();
-            long source = sourceOf(first);
-            ask(
-                    source,
-                    gaps.stream()
-                            .filter(gap -> gap.after() == first.after() && sourceOf(gap) == source)
-                            .sorted(Comparator.comparing(gap -> gap.span().start()))
-                            .toList());
+            askEarliest(gaps, layers);
         } else if (layers != 0 && owing.isEmpty()) {
             layers = 0;
             gaps = findGaps(layers);
@@ -133,6 +145,33 @@ final class Backfill {
             running = true;
             save(() -> running = false);
         }
+    }
+
+    private void findRecent() {
+        if (tenuresSeenForRecent != log.coverage().tenuresBegun()) {
+            tenuresSeenForRecent = log.coverage().tenuresBegun();
+            windows = WINDOWS.iterator();
+            recent.clear();
+        }
+        if (!replicas.persistence().hasRoom()) {
+            recent.clear();
+            return;
+        }
+        recent = recent.stream().flatMap(this::offered).collect(toCollection(ArrayList::new));
+        while (recent.isEmpty() && windows.hasNext()) {
+            List<Gap> all = findGaps(HistoryRecord.ALL_LAYERS);
+            long from = all.stream().mapToLong(Gap::until).max().orElse(0)
+                    - windows.next().toNanos();
+            recent = all.stream()
+                    .flatMap(gap -> offered(gap.from(Math.max(gap.after(), from))))
+                    .collect(toCollection(ArrayList::new));
+        }
+    }
+
+    /** As {@link #askable}, but it gives nothing up: a server that lacks the start of a recent end may have earlier times. */
+    private Stream<Gap> offered(Gap end) {
+        return end.leftBy(log.coverage(), HistoryRecord.ALL_LAYERS)
+                .flatMap(gap -> sourceOf(gap) != 0 ? Stream.of(gap) : offered(gap.from(gap.offeredFrom())));
     }
 
     /** Nothing is copied until it has. */
@@ -172,10 +211,17 @@ final class Backfill {
                 .orElse(0L);
     }
 
-    private void ask(long source, List<Gap> asked) {
+    /** The reply's news go into the same list. */
+    private void askEarliest(List<Gap> open, long ofLayers) {
+        Gap first = open.stream().min(Comparator.comparingLong(Gap::after)).orElseThrow();
+        long source = sourceOf(first);
+        List<Gap> asked = open.stream()
+                .filter(gap -> gap.after() == first.after() && sourceOf(gap) == source)
+                .sorted(Comparator.comparing(gap -> gap.span().start()))
+                .toList();
         HistoryRequest.Builder request = HistoryRequest.newBuilder()
                 .setPast(true)
-                .setThinned(layers == 0)
+                .setThinned(ofLayers == 0)
                 .setDepartures(true)
                 .setDropTimes(true)
                 .setHomes(Wire.of(Span.HOMES))
@@ -197,11 +243,11 @@ final class Backfill {
                             long rest = Math.min(
                                     MAX_REST_NANOS,
                                     REST_FACTOR * (services.loop().nanos() - sentNanos));
-                            if (!reply.hasHistoryReply()) {
+                            if (!Wire.isHistoryFrom(source, reply)) {
                                 silent.add(source);
                                 retryLater();
                                 services.loop().execute(this::next);
-                            } else if (!take(source, asked, reply.getHistoryReply())) {
+                            } else if (!take(source, open, asked, reply.getHistoryReply())) {
                                 // A full history moves on, and its start must be asked for before it has.
                                 next();
                             } else if (log.awaitsCheckpoint()) {
@@ -213,8 +259,8 @@ final class Backfill {
     }
 
     /** Returns whether the source had any of it. */
-    private boolean take(long source, List<Gap> asked, HistoryReply reply) {
-        gaps.removeAll(new HashSet<>(asked));
+    private boolean take(long source, List<Gap> open, List<Gap> asked, HistoryReply reply) {
+        open.removeAll(new HashSet<>(asked));
         // The source may lose its replica or its disk, and nobody else might know of them.
         Set<Long> further = new TreeSet<>(reply.getHoldersList());
         asked.forEach(gap ->
@@ -223,7 +269,7 @@ final class Backfill {
                 asked.stream().map(gap -> new SpanSet(List.of(gap.span()))).toList();
         for (HistoryReply.Miss miss : reply.getMissesList()) {
             given.get(miss.getIndex()).remove(Wire.span(miss.getSpan()));
-            gaps.add(asked.get(miss.getIndex()).missedBy(source, miss));
+            open.add(asked.get(miss.getIndex()).missedBy(source, miss));
             if (!miss.getLacking()) {
                 retryLater();
             }
@@ -232,7 +278,7 @@ final class Backfill {
         for (int i = 0; i < asked.size(); i++) {
             for (Span span : given.get(i).spans()) {
                 keys.add(span);
-                gaps.add(asked.get(i).within(span).from(reply.getThrough()).alsoHeldBy(further));
+                open.add(asked.get(i).within(span).from(reply.getThrough()).alsoHeldBy(further));
             }
         }
         if (!keys.isEmpty()) {

@@ -63,6 +63,9 @@ final class Extent {
         this.layers = HistoryRecord.layerBits(request.getLayersList());
         this.wholeLayers = request.getPast() && request.getThinned() ? 0 : layers;
         reply.setThrough(request.getUntil()).setWasSilent(request.getLastRecord() != 0);
+        if (request.getPast()) {
+            reply.setNode(services.node());
+        }
         if (isFirst()) {
             // Not the last record's time: a merge may since have brought keys that were not being recorded.
             reply.setNewest(services.calls().causalClock().now());

@@ -41,7 +41,7 @@ record FormerHolders(
     Peer next(LeaderSearch search, long now) {
         for (long node : Sets.difference(named, asked)) {
             Peer peer = search.reach(node, now);
-            if (peer != null) {
+            if (peer != null && !peer.isReplaced()) {
                 return peer;
             }
         }
@@ -73,11 +73,11 @@ record FormerHolders(
                 .collect(Collectors.joining(" or "));
     }
 
+    /** A disk that has been replaced counts as down, since it may come back. */
     private Stream<Long> left(ClusterMap map) {
         return Sets.difference(named, lacking).stream().filter(node -> {
             Server server = map.server(node);
-            return server == null
-                    || (server.getState() != Server.State.GONE && server.getState() != Server.State.REPLACED);
+            return server == null || server.getState() != Server.State.GONE;
         });
     }
 }

@@ -168,8 +168,10 @@ final class HistoryRound extends Operation {
         if (hasEnded() || !asks.remove(ask)) {
             return;
         }
-        if (reply.hasHistoryReply()) {
+        if (Wire.isHistoryFrom(ask.peer.node(), reply)) {
             take(ask, reply.getHistoryReply());
+        } else if (reply.hasHistoryReply()) {
+            askElsewhere(ask);
         } else {
             refused(ask, reply);
         }
@@ -235,6 +237,11 @@ final class HistoryRound extends Operation {
             return;
         }
         lastRefusal = Peers.isLost(reply) ? lastRefusal : failure.getMessage();
+        askElsewhere(ask);
+        cluster.misrouted(failure.getHintsList());
+    }
+
+    private void askElsewhere(Ask ask) {
         for (Part part : ask.parts) {
             if (part.holders == null) {
                 seekLeader(part, ask.peer);
@@ -243,7 +250,6 @@ final class HistoryRound extends Operation {
                         part.span, part.search, part.holders.after(ask.peer, HistoryReply.Miss.getDefaultInstance())));
             }
         }
-        cluster.misrouted(failure.getHintsList());
     }
 
     private static boolean isPassing(Failure failure) {

@@ -118,7 +118,7 @@ public final class Peer {
     }
 
     /** Another disk has taken its name, and most likely answers at its address. */
-    boolean isReplaced() {
+    public boolean isReplaced() {
         return server.getState() == Server.State.REPLACED;
     }
 
