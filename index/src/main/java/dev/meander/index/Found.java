@@ -3,7 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.SpanSet;
 import dev.meander.wire.Place;
 import java.nio.ByteBuffer;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a {@link Search}. Its rows are still in their blocks, so they must be copied before any of those changes. */
@@ -44,9 +44,9 @@ public final class Found {
     }
 
     /** Whether it may have rows of any of these. */
-    public boolean hasAnyLayer(Set<String> layers) {
+    public boolean hasAnyLayer(Predicate<String> layers) {
         for (int i = 0; i < hits.size; i++) {
-            if (layers.contains(hits.layers[i].name)) {
+            if (layers.test(hits.layers[i].name)) {
                 return true;
             }
         }

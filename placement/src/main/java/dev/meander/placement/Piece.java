@@ -65,8 +65,8 @@ final class Piece {
         RangeDescriptor range = state.range();
         span = Wire.span(range);
         kind = RangeKind.of(span.start());
-        stored = policy.fullness(
-                kind, (double) state.load().getItems(), (double) state.load().getBytes());
+        stored = policy.fullness(kind, (double) state.load().getItems(), (double)
+                (state.load().getBytes() + state.load().getExtraBytes()));
         warm = state.coldMillis() < policy.mergeMillis();
         inLull = warm && state.coldMillis() < state.ageMillis() && policy.heat(state.load()) <= Policy.WARM;
         double load = Math.max(policy.load(state.lasting(), 1), policy.load(Traffic.of(state.load()), 1));

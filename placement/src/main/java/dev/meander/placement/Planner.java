@@ -121,7 +121,11 @@ public final class Planner {
         pieces.add(piece);
         sites.recent =
                 sites.recent.plus(range.lasting().work() > range.usual().work() ? range.lasting() : range.usual());
-        reshaping |= piece.stored > 1 && range.load().getItems() > 1;
+        // Pieces or receipts that make it too large may be such that no cut divides them.
+        reshaping |= range.load().getItems() > 1
+                && policy.fullness(piece.kind, (double) range.load().getItems(), (double)
+                                range.load().getBytes())
+                        > 1;
         List<Site> goal = piece.now;
         List<Long> remembered = sameServers ? memory.goalAt(piece.span.start()) : List.of();
         if (!remembered.isEmpty()) {

@@ -8,7 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A cursor over one layer's {@link Rows} in a reply. They are in no particular order. A <em>row group</em> is,
@@ -83,11 +83,11 @@ public final class RowGroup {
     }
 
     /** Whether any of these groups is of one of those layers. */
-    public static boolean hasAnyLayer(ByteString groups, Set<String> layers) {
+    public static boolean hasAnyLayer(ByteString groups, Predicate<String> layers) {
         Backing backing = Backing.of(groups);
         RowGroup group = new RowGroup();
         for (int at = backing.from(); at < backing.to(); at = group.end()) {
-            if (layers.contains(group.open(backing.array(), at).layer())) {
+            if (layers.test(group.open(backing.array(), at).layer())) {
                 return true;
             }
         }

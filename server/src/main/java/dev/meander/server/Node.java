@@ -409,7 +409,8 @@ public final class Node {
     private static RangeState newState(
             Services services, Departures departures, HistoryLog history, Span span, RangeMeta meta) {
         return switch (RangeKind.of(span.start())) {
-            case GROUND -> new GroundState(span, meta, services.counters(), departures, history);
+            case GROUND ->
+                new GroundState(span, meta, services.counters(), departures, history, services.version()::current);
             case HOME -> new HomeState(span, meta);
             case CONTROL -> new ControlState(meta, services.map());
         };

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The difference between two checkpoints, in order. Rows are items and homes; records are everything else. */
@@ -43,8 +44,8 @@ public final class Changes {
     interface PackedTarget {
         void row(PackedRow row);
 
-        default void lentRow(PackedRow head, byte[] value) {
-            row(head.with(value));
+        default void lentRow(PackedRow head, Supplier<byte[]> value) {
+            row(head.with(value.get()));
         }
 
         void deleteRows(Span span);
@@ -95,6 +96,11 @@ public final class Changes {
 
     /** Keeps the array, whose first {@code length} bytes are the value and must not change afterwards. */
     public void lendRow(Key key, byte[] name, byte[] source, int length) {
+        putRowLater(key, name, length, () -> source);
+    }
+
+    /** Likewise for an array that is made only when the row is written: on any thread, perhaps more than once, and always the same. */
+    public void putRowLater(Key key, byte[] name, int length, Supplier<byte[]> source) {
         PackedRow head = PackedRow.head(key, name, length);
         lentRows++;
         add(head.end(), target -> target.lentRow(head, source));

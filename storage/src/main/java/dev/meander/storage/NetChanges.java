@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Changes} comes to: spans erased and rows culled first, then the last change of each row and record. */
@@ -27,7 +28,7 @@ final class NetChanges implements Changes.PackedTarget {
     private final long[] cells;
     private int count;
     /** The values of the rows of which {@link #arrays} has only the heads. */
-    private final IdentityHashMap<byte[], byte[]> lent = new IdentityHashMap<>();
+    private final IdentityHashMap<byte[], Supplier<byte[]>> lent = new IdentityHashMap<>();
 
     private NetChanges(int rows) {
         arrays = new byte[rows][];
@@ -69,7 +70,7 @@ final class NetChanges implements Changes.PackedTarget {
     }
 
     @Override
-    public void lentRow(PackedRow head, byte[] value) {
+    public void lentRow(PackedRow head, Supplier<byte[]> value) {
         row(head);
         lent.put(head.bytes, value);
     }
@@ -112,8 +113,8 @@ final class NetChanges implements Changes.PackedTarget {
         for (int i = 0; i < rows.size(); i++) {
             if (i + 1 == rows.size() || rows.get(i).compareTo(rows.get(i + 1)) != 0) {
                 PackedRow row = rows.get(i);
-                byte[] value = lent.isEmpty() ? null : lent.get(row.bytes);
-                out.add(value == null ? row : row.with(value));
+                Supplier<byte[]> value = lent.isEmpty() ? null : lent.get(row.bytes);
+                out.add(value == null ? row : row.with(value.get()));
             }
         }
     }

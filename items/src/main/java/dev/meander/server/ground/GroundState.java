@@ -14,8 +14,10 @@ import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Countdown;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.history.RangeHistory;
@@ -24,8 +26,11 @@ import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.server.range.state.Retention;
 import dev.meander.server.shape.Piece;
-import dev.meander.server.shape.PieceTable;
+import dev.meander.server.shape.PieceNeed;
+import dev.meander.server.shape.PieceReads;
+import dev.meander.server.shape.Pieces;
 import dev.meander.server.shape.RangeShapes;
+import dev.meander.server.shape.ShapeLayers;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -45,14 +50,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The items and notes of a ground range. At each key the higher version wins, so any step may come late or twice.
  *
- * <p>The range is <em>open</em> while its notes are in memory, and only then does it have {@link Pages} of items there.
+ * <p>The range is <em>open</em> while its notes are in memory, and only then does it have {@link Pages} of items there, and
+ * know its {@link Pieces}.
  */
 public final class GroundState implements RangeState {
     /** Of an entry that may have so few steps that it needs the company of others to overlap their cache misses. */
@@ -88,6 +94,10 @@ public final class GroundState implements RangeState {
     private long items;
     private long bytes;
     private long keptBytes;
+
+    /** Unless it is open: what its notes took when it last was, if that is known. */
+    private long lastNoteBytes;
+
     private long lastNote;
     private long forgotten;
     private long floor;
@@ -98,7 +108,9 @@ public final class GroundState implements RangeState {
     /** Empty unless the range has had keys of entries. */
     private IndexTable indexes;
 
+    private final IntSupplier clusterVersion;
     private final RangeShapes shapes;
+    private final PieceReads pieceReads;
     private final RestoreFence fence;
     private final RangeHistory history;
 
@@ -116,11 +128,17 @@ public final class GroundState implements RangeState {
 
     /** Its history goes nowhere. */
     GroundState(Span span, RangeMeta meta, Counters counters, Departures departures) {
-        this(span, meta, counters, departures, _ -> {});
+        this(span, meta, counters, departures, _ -> {}, () -> Protocol.SINCE_0_8);
     }
 
     public GroundState(
-            Span span, RangeMeta meta, Counters counters, Departures departures, RangeHistory.Log historyLog) {
+            Span span,
+            RangeMeta meta,
+            Counters counters,
+            Departures departures,
+            RangeHistory.Log historyLog,
+            IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.history = new RangeHistory(meta.getHistory(), historyLog);
         this.span = span;
         this.counters = counters;
@@ -134,7 +152,9 @@ public final class GroundState implements RangeState {
         this.erased = new ErasedDrops(meta);
         this.fence = new RestoreFence(meta);
         this.indexes = meta.getIndexes();
-        this.shapes = new RangeShapes(meta.getShapes());
+        this.shapes = new RangeShapes(meta.getShapes(), clusterVersion);
+        this.pieceReads = new PieceReads(shapes, rowLock);
+        this.lastNoteBytes = meta.getNoteBytes();
         this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
         this.pages = new Pages(span);
@@ -170,13 +190,12 @@ public final class GroundState implements RangeState {
         return IndexEntries.isOpen(index) ? index : null;
     }
 
-    /** Null unless it is open. */
-    public @Nullable RangeShapes shapesInMemory() {
-        return open ? shapes : null;
+    /** Null unless the pieces over this leaf are in memory. */
+    public @Nullable RangeShapes shapesAt(long leaf) {
+        return shapes.canAnswerAt(leaf) ? shapes : null;
     }
 
-    /** Those of which it may hold a shape's own row. */
-    public Set<String> shapeLayers() {
+    public ShapeLayers shapeLayers() {
         return shapes.layers();
     }
 
@@ -184,19 +203,41 @@ public final class GroundState implements RangeState {
         return pages.firstAbsent(keys) != null;
     }
 
-    /** On the loop. Reads the absent ones of these keys, and then runs the task, which must look whether they are there. */
+    /**
+     * On the loop. Reads the absent ones of these keys, and then runs the task, which must look whether they are there. The first key of a
+     * leaf, alone, also stands for the pieces over that leaf.
+     */
     public void fetch(List<Span> keys, Reads reads, Runnable then) {
         if (open) {
-            pageReads.fetch(keys, reads, then);
+            fetchWhileOpen(keys, reads, then);
         } else {
             open(reads, () -> {
                 if (open) {
-                    pageReads.fetch(keys, reads, then);
+                    fetchWhileOpen(keys, reads, then);
                 } else {
                     then.run();
                 }
             });
         }
+    }
+
+    private void fetchWhileOpen(List<Span> keys, Reads reads, Runnable then) {
+        List<Long> leaves = shapes.isWhole()
+                ? List.of()
+                : keys.stream()
+                        .filter(each -> each.equals(Span.of(new Key(each.start().cell(), 0))))
+                        .map(each -> each.start().cell())
+                        .toList();
+        if (leaves.isEmpty()) {
+            pageReads.fetch(keys, reads, then);
+            return;
+        }
+        PieceNeed need = new PieceNeed();
+        leaves.forEach(need::addLeaf);
+        Countdown both = new Countdown(then);
+        pageReads.fetch(keys, reads, both.add());
+        pieceReads.fetch(need, reads, both.add());
+        both.seal();
     }
 
     private void open(Reads reads, Runnable then) {
@@ -205,7 +246,7 @@ public final class GroundState implements RangeState {
             return;
         }
         Notes stored = new Notes(span.start());
-        PieceTable pieces = new PieceTable();
+        Pieces pieces = new Pieces();
         SharedPages shared = storedPages;
         Loader loader = new Loader() {
             @Override
@@ -213,7 +254,7 @@ public final class GroundState implements RangeState {
                 if (Notes.isPage(name)) {
                     stored.load(key, shared.intern(key, name, value));
                 } else if (Piece.isPiece(name)) {
-                    pieces.load(value);
+                    pieces.list(value);
                 }
             }
 
@@ -222,7 +263,7 @@ public final class GroundState implements RangeState {
                 if (!open) {
                     rowLock.write(() -> {
                         notes = stored;
-                        shapes.setTable(pieces);
+                        shapes.setPieces(pieces);
                     });
                     setOpen();
                     openedNanos = reads.nanos();
@@ -341,22 +382,48 @@ public final class GroundState implements RangeState {
             List<Key> starts = command.getSplit().getPartsList().stream()
                     .map(part -> Wire.span(part).start())
                     .toList();
-            return (splitSampler != null && splitSampler.hasMeasured(starts)) || count(starts, reads);
+            PieceNeed cut = new PieceNeed();
+            starts.stream().skip(1).forEach(cut::addCut);
+            boolean measured = pages.isWhole()
+                    || (splitSampler != null && splitSampler.hasMeasured(starts))
+                    || count(starts, reads);
+            return pieceReads.prepare(cut, reads) && measured;
         }
         List<Key> keys = new ArrayList<>();
-        reading.forEach(step -> addKeys(step, keys));
+        StepRows rows = rows();
+        reading.forEach(step -> rows.addKeys(step, keys));
         List<Span> absent =
                 keys.stream().filter(key -> !pages.has(key)).map(Span::of).toList();
-        if (!absent.isEmpty()) {
+        boolean ready = pieceReads.prepare(piecesFor(reading), reads) && absent.isEmpty();
+        if (!ready) {
             keys.forEach(pages::pin);
+        }
+        if (!absent.isEmpty()) {
             pageReads.fetch(absent, reads, reads::wake);
         }
-        return absent.isEmpty();
+        return ready;
+    }
+
+    private static PieceNeed piecesFor(List<ChangeRecord> steps) {
+        PieceNeed need = new PieceNeed();
+        for (ChangeRecord step : steps) {
+            if (step.isShapeStep()) {
+                need.add(ShapeSteps.actionOf(step));
+            }
+        }
+        return need;
+    }
+
+    private StepRows rows() {
+        return new StepRows(span, pages, newItems);
     }
 
     @Override
     public boolean isSelfContained() {
-        return (resident() || (pages.isEmpty() && pageReads.isIdle())) && opening.isEmpty() && !counting;
+        return (resident() || (pages.isEmpty() && pageReads.isIdle()))
+                && pieceReads.isIdle()
+                && opening.isEmpty()
+                && !counting;
     }
 
     /** A patch that leads out of the range is answered with the whole item. */
@@ -375,22 +442,11 @@ public final class GroundState implements RangeState {
         return newItems.admits(step) && step.version() > floor;
     }
 
-    /** Those of the range's keys that the step may read or write. */
-    private void addKeys(ChangeRecord step, List<Key> keys) {
-        ItemName name = step.name();
-        Key to = name.groundKey(step.cell());
-        Key from = name.groundKey(step.origin());
-        if ((step.arrives() || step.isPatch()) && span.contains(to)) {
-            keys.add(to);
-        }
-        if ((step.hasOrigin() || !step.arrives()) && span.contains(from)) {
-            keys.add(from);
-        }
-    }
-
     @Override
     public boolean prepareQuantiles(Reads reads) {
-        return (splitSampler != null && splitSampler.describes(items)) || count(List.of(span.start()), reads);
+        return pages.isWhole()
+                || (splitSampler != null && splitSampler.describes(items))
+                || count(List.of(span.start()), reads);
     }
 
     /** Begins a pass of a {@link SplitSampler} unless one is under way, and returns false. */
@@ -460,6 +516,7 @@ public final class GroundState implements RangeState {
         } finally {
             blind = false;
             pages.unpin();
+            pieceReads.unpin();
             rowLock.unlockWrite();
         }
     }
@@ -535,7 +592,7 @@ public final class GroundState implements RangeState {
 
     /** Null if the step is to be taken like any other. */
     private @Nullable Result shapeStep(ChangeRecord step, Changes changes, StepReply.Builder reply) {
-        ShapeSteps steps = new ShapeSteps(shapes, span, pages, fence);
+        ShapeSteps steps = new ShapeSteps(shapes, rows(), fence);
         if (!step.isShapeStep()) {
             return steps.refuses(step) ? Result.HAS_SHAPE : null;
         }
@@ -557,9 +614,8 @@ public final class GroundState implements RangeState {
     /** Null unless the row that the step replaces is here, and has other indexed fields. */
     private @Nullable Change againstGuard(ChangeRecord step) {
         long cell = step.hasOrigin() ? step.origin() : step.cell();
-        return span.contains(new Key(cell, step.hash()))
-                ? GroundRows.against(step, pages.indexAt(cell, step.name()).get(cell, step.name()))
-                : null;
+        StepRows rows = rows();
+        return rows.owns(step, cell) ? GroundRows.against(step, rows.at(step, cell)) : null;
     }
 
     /** Takes the step of a new item. Its key may be absent only if the {@link NewItemFilter} allows it. */
@@ -607,7 +663,7 @@ public final class GroundState implements RangeState {
         if (!span.contains(name.groundKey(from))) {
             return Result.NOT_HERE;
         }
-        byte[] row = pages.indexAt(from, name).get(from, name);
+        byte[] row = rows().at(step, from);
         if (step.isCheck()) {
             Result verdict = GroundRows.verdict(row, step);
             return row != null && verdict == Result.DONE && step.showsAttributes()
@@ -749,6 +805,13 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public RangeMeta withUnreplicated(RangeMeta meta) {
+        return wholeNoteBytes() == 0 || clusterVersion.getAsInt() < Protocol.SINCE_0_8
+                ? meta
+                : meta.toBuilder().setNoteBytes(wholeNoteBytes()).build();
+    }
+
+    @Override
     public RangeHistory history() {
         return history;
     }
@@ -769,21 +832,49 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public long extraBytes() {
+        return shapes.pieceBytes();
+    }
+
+    @Override
+    public long memoryBesideRows() {
+        return shapes.pieceBytes() + wholeNoteBytes();
+    }
+
+    private long wholeNoteBytes() {
+        return open ? notes.memoryBytes() : lastNoteBytes;
+    }
+
+    @Override
     public boolean resident() {
-        return pages.isWhole();
+        return pages.isWhole() && shapes.isWhole();
     }
 
     @Override
     public Loader loader() {
+        return loader(true);
+    }
+
+    /** No room has been made for pieces that have yet to be counted. So this counts them, and the next load brings them in. */
+    @Override
+    public Loader budgetedLoader() {
+        return loader(shapes.isCounted());
+    }
+
+    private Loader loader(boolean holdsPieces) {
         return new Loader() {
             final IndexBuilder builder = new IndexBuilder(items);
             // Nothing is applied meanwhile, and there may be no room for the notes twice.
             final boolean readsNotes = !open;
             final Notes loadedNotes = open ? notes : new Notes(span.start());
-            final PieceTable pieces = open ? shapes.table() : new PieceTable();
+            final boolean readsPieces = !open || !shapes.isWhole();
+            final Pieces pieces = readsPieces ? new Pieces() : shapes.pieces();
             final SharedPages shared = storedPages;
             GroundIndex loaded = new GroundIndex();
             long newest;
+
+            /** Of the notes and pieces that it has read. */
+            long besideRows;
 
             @Override
             public void row(Key key, byte[] name, byte[] value) {
@@ -800,8 +891,18 @@ public final class GroundState implements RangeState {
                             new Key(cell, hash),
                             Arrays.copyOfRange(bytes, nameAt, valueAt),
                             Arrays.copyOfRange(bytes, valueAt, end));
-                } else if (readsNotes && Piece.isPiece(Arrays.copyOfRange(bytes, nameAt, valueAt))) {
-                    pieces.load(Arrays.copyOfRange(bytes, valueAt, end));
+                } else if (readsPieces && Piece.isPiece(Arrays.copyOfRange(bytes, nameAt, valueAt))) {
+                    takePiece(Arrays.copyOfRange(bytes, valueAt, end));
+                }
+            }
+
+            private void takePiece(byte[] value) {
+                if (holdsPieces) {
+                    besideRows -= pieces.memoryBytes();
+                    pieces.load(value);
+                    besideRows += pieces.memoryBytes();
+                } else {
+                    pieces.list(value);
                 }
             }
 
@@ -809,6 +910,7 @@ public final class GroundState implements RangeState {
                 newest = Math.max(newest, new NotePage(key, page).highestVersion);
                 if (readsNotes) {
                     loadedNotes.load(key, shared.intern(key, name, page));
+                    besideRows += page.length;
                 }
             }
 
@@ -819,12 +921,12 @@ public final class GroundState implements RangeState {
 
             @Override
             public long memoryBytes() {
-                return builder.memoryBytes();
+                return builder.memoryBytes() + besideRows;
             }
 
             @Override
             public void install() {
-                shapes.setTable(pieces);
+                shapes.setPieces(pieces);
                 adopt(loaded, loadedNotes, newest);
             }
         };
@@ -849,7 +951,8 @@ public final class GroundState implements RangeState {
         pageReads.cancel();
         pages.clear();
         newItems.shrink();
-        shapes.setTable(new PieceTable());
+        shapes.evict();
+        lastNoteBytes = wholeNoteBytes();
         notes = new Notes(span.start());
         open = false;
     }
@@ -858,6 +961,7 @@ public final class GroundState implements RangeState {
     public boolean mayEvict(Shortage shortage) {
         return pages.mayClear(shortage)
                 && pageReads.isIdle()
+                && pieceReads.isIdle()
                 && opening.isEmpty()
                 && !counting
                 && !shortage.spares(openedNanos);
@@ -865,12 +969,17 @@ public final class GroundState implements RangeState {
 
     @Override
     public Shed shed(long wantedBytes, Shortage shortage) {
-        if (pages.isEmpty()) {
+        if (pages.isEmpty() && shapes.pieceBytes() == 0) {
             return Shed.NOTHING;
         }
         rowLock.lockWrite();
         try {
-            return pages.shed(wantedBytes, shortage);
+            long target = memoryBytes() - wantedBytes;
+            Shed shed = pages.shed(wantedBytes, shortage);
+            if (!shed.goesOn()) {
+                shapes.shed(memoryBytes() - target, shortage);
+            }
+            return shed;
         } finally {
             rowLock.unlockWrite();
         }
@@ -881,7 +990,7 @@ public final class GroundState implements RangeState {
         return pages.memoryBytes()
                 + notes.memoryBytes()
                 + newItems.memoryBytes()
-                + shapes.table().memoryBytes();
+                + shapes.pieces().memoryBytes();
     }
 
     @Override
@@ -902,11 +1011,23 @@ public final class GroundState implements RangeState {
     @Override
     public void beginSplit(List<Key> cuts, Changes changes) {
         notes.divide(cuts, changes);
+        shapes.divide(cuts, changes);
+    }
+
+    @Override
+    public @Nullable List<Key> halvingOfExtra() {
+        return shapes.halving();
+    }
+
+    @Override
+    public boolean mayCutAtOnce(List<Key> cuts) {
+        return shapes.mayCutAtOnce(cuts);
     }
 
     @Override
     public RangeState splitOff(Key from, Changes changes) {
-        GroundState right = new GroundState(new Span(from, span.end()), meta(), counters, departures, history.log());
+        GroundState right = new GroundState(
+                new Span(from, span.end()), meta(), counters, departures, history.log(), clusterVersion);
         boolean resident = splitSampler == null || !splitSampler.hasPart(from);
         span = new Span(span.start(), from);
         pageReads.cancel();
@@ -953,7 +1074,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public List<Key> quantiles(int parts) {
-        return resident()
+        return pages.isWhole()
                 ? index().quantiles(parts)
                 : requireNonNull(splitSampler).quantiles(parts);
     }

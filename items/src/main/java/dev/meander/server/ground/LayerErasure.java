@@ -95,6 +95,9 @@ final class LayerErasure {
             if (stays) {
                 index.put(cell, name, row);
             } else if (recorded) {
+                if (!erased.isEmpty() && erased.getLast().key.cell() != cell) {
+                    record(erased, history);
+                }
                 erased.add(new Erased(name.groundKey(cell), name, row));
             }
             if (stays && cull) {
@@ -103,8 +106,14 @@ final class LayerErasure {
                 changes.deleteRow(name.groundKey(cell), name.bytes());
             }
         });
+        record(erased, history);
+    }
+
+    /** Empties the list, which has those of one cell. Only among those may replicas differ in their order. */
+    private void record(List<Erased> erased, RangeHistory history) {
         erased.sort(Comparator.comparing(Erased::key).thenComparing(Erased::name));
         long cut = highestVersion();
         erased.forEach(item -> history.erased(item.name, cut, item.key.cell(), item.row));
+        erased.clear();
     }
 }

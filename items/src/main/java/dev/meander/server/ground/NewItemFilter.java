@@ -59,6 +59,11 @@ final class NewItemFilter {
         return taken.add(fingerprint(step));
     }
 
+    /** For a step that it admits. */
+    boolean hasTaken(ChangeRecord step) {
+        return taken != null && taken.contains(fingerprint(step));
+    }
+
     /** Names with one hash have one home, which gives out no version twice. The square defeats chosen hashes. */
     private static long fingerprint(ChangeRecord step) {
         return step.hash() + step.version() * step.version();

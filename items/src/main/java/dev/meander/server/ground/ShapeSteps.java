@@ -3,9 +3,7 @@ package dev.meander.server.ground;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
-import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
-import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.Rows;
 import dev.meander.server.range.state.RestoreFence;
@@ -16,7 +14,7 @@ import dev.meander.wire.ShapeStep;
 import org.jspecify.annotations.Nullable;
 
 /** How a range takes one of the steps that its {@link RangeShapes} {@linkplain RangeShapes#concerns are concerned with}. */
-record ShapeSteps(RangeShapes shapes, Span span, Pages pages, RestoreFence fence) {
+record ShapeSteps(RangeShapes shapes, StepRows rows, RestoreFence fence) {
     /** For an item's own step: whether it must wait until its home has spread the change. */
     boolean refuses(ChangeRecord step) {
         if (step.isCheck()) {
@@ -34,7 +32,7 @@ record ShapeSteps(RangeShapes shapes, Span span, Pages pages, RestoreFence fence
     }
 
     private boolean replacesShapeAt(long cell, ChangeRecord step) {
-        byte[] row = span.contains(new Key(cell, step.hash())) ? rowAt(cell, step.name()) : null;
+        byte[] row = rows.owns(step, cell) ? rows.at(step, cell) : null;
         return row != null && Rows.version(row, 0) < step.version() && Outlines.length(row) != 0;
     }
 
@@ -49,13 +47,14 @@ record ShapeSteps(RangeShapes shapes, Span span, Pages pages, RestoreFence fence
     /** Null if it is another range's. {@code floor} and {@code mark} are as in {@link RangeShapes#put}. */
     @Nullable
     ShapeReply take(ChangeRecord step, ShapeStep action, long floor, long mark, Changes changes) {
-        if (!action.hasRebuild() && !span.contains(new Key(step.cell(), action.hasShowRow() ? step.hash() : 0))) {
+        if (!action.hasRebuild()
+                && !rows.span().contains(new Key(step.cell(), action.hasShowRow() ? step.hash() : 0))) {
             return null;
         }
         return switch (action.getActionCase()) {
-            case PUT -> shapes.put(action, span, floor, mark, step.isSpread(), changes);
+            case PUT -> shapes.put(action, rows.span(), floor, mark, step.isSpread(), changes);
             case LOOK -> shapes.look(action.getLook(), fence);
-            case SHOW_ROW -> show(rowAt(step.cell(), step.name()), action.getShowRow());
+            case SHOW_ROW -> show(rows.at(step, step.cell()), action.getShowRow());
             case REBUILD -> {
                 shapes.rebuild(action.getRebuild(), step.version(), changes);
                 yield ShapeReply.getDefaultInstance();
@@ -70,9 +69,5 @@ record ShapeSteps(RangeShapes shapes, Span span, Pages pages, RestoreFence fence
                 : ShapeReply.newBuilder()
                         .setRow(UnsafeByteOperations.unsafeWrap(withValue ? row : Outlines.withoutValue(row)))
                         .build();
-    }
-
-    private byte @Nullable [] rowAt(long cell, ItemName name) {
-        return pages.indexAt(cell, name).get(cell, name);
     }
 }

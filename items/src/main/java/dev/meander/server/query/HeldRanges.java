@@ -1,6 +1,5 @@
 package dev.meander.server.query;
 
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.protocol.CausalClock;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The locks of one read, from its start until it is closed, and the ranges that it would have to wait for. */
@@ -148,16 +146,24 @@ final class HeldRanges implements AutoCloseable {
         return null;
     }
 
-    /** Those of which a range that it holds may have shapes. */
-    Set<String> shapeLayers() {
-        Set<String> layers = Set.of();
+    /** Whether a range that it holds may have shapes. */
+    boolean mayHaveShapes() {
         for (int i = 0; i < held.size(); i++) {
-            Set<String> own = ((GroundState) held.get(i).state()).shapeLayers();
-            layers = own.isEmpty()
-                    ? layers
-                    : layers.isEmpty() ? own : Sets.union(layers, own).immutableCopy();
+            if (!((GroundState) held.get(i).state()).shapeLayers().isEmpty()) {
+                return true;
+            }
         }
-        return layers;
+        return false;
+    }
+
+    /** Likewise, of this layer. */
+    boolean mayHaveShapesOf(String layer) {
+        for (int i = 0; i < held.size(); i++) {
+            if (((GroundState) held.get(i).state()).shapeLayers().contains(layer)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     List<Replica> held() {

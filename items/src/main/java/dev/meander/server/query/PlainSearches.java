@@ -25,7 +25,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,10 +130,9 @@ public final class PlainSearches {
 
     /** The general path takes them out. */
     private static boolean hasOutlines(QueryRequest request, Found found, HeldRanges ranges) {
-        Set<String> layers = ranges.shapeLayers();
-        return !layers.isEmpty()
+        return ranges.mayHaveShapes()
                 && !(request.getWithoutValues() && request.getWithoutAttributes())
-                && found.hasAnyLayer(layers);
+                && found.hasAnyLayer(ranges::mayHaveShapesOf);
     }
 
     private int lookUp(QueryRequest request, Link link, FlatReply.Header header, long arrivedNanos, long nowNanos) {

@@ -40,7 +40,6 @@ import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WireIndex;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
@@ -381,10 +380,9 @@ public final class QueryService {
     }
 
     private static boolean hasOutlines(QueryRequest request, QueryReply.Builder reply, HeldRanges ranges) {
-        Set<String> layers = ranges.shapeLayers();
-        return !layers.isEmpty()
+        return ranges.mayHaveShapes()
                 && !(request.getWithoutValues() && request.getWithoutAttributes())
-                && RowGroup.hasAnyLayer(reply.getRowGroups(), layers);
+                && RowGroup.hasAnyLayer(reply.getRowGroups(), ranges::mayHaveShapesOf);
     }
 
     private Message.@Nullable Builder lookUp(

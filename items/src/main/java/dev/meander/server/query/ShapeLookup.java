@@ -36,18 +36,19 @@ final class ShapeLookup {
         Replica owner = replicas.owning(key);
         replica = owner != null && ranges.isLeased(owner) ? owner : null;
         GroundState state = replica == null ? null : ranges.hold(replica);
-        RangeShapes shapes = state == null ? null : state.shapesInMemory();
+        RangeShapes shapes = state == null ? null : state.shapesAt(probe.leaf);
         if (replica != null && state != null && shapes == null) {
             ranges.want(replica, Span.of(key));
         }
         RestoreFence fence = ranges.fenceAgainst(request.getLayersList());
-        ByteString found =
-                shapes == null ? null : shapes.containing(request, probe, fence == null ? "" : fence.onlyLayer());
+        ByteString found = shapes == null
+                ? null
+                : shapes.containing(request, probe, fence == null ? "" : fence.onlyLayer(), MAX_BYTES);
         if (shapes != null && shapes.isRebuilding()) {
             failure = Wire.failure(Failure.Code.READ_FAILED, RangeShapes.REBUILDING);
         } else if (fence != null && (fence.onlyLayer().isEmpty() || request.getLayersCount() > 0)) {
             failure = fence.noReads();
-        } else if (found != null && found.size() > MAX_BYTES) {
+        } else if (shapes != null && (found == null || found.size() > MAX_BYTES)) {
             failure = Wire.failure(
                     Failure.Code.TOO_LARGE,
                     "the shapes that contain the point take over 8 MiB; leave out their values, or add a condition");

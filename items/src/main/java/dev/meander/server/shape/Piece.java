@@ -1,5 +1,7 @@
 package dev.meander.server.shape;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,12 +12,16 @@ import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import dev.meander.wire.ShapePiece;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link ShapePiece} in memory. Immutable. It is stored at its first leaf, under a name that no item can have. */
+/** A {@link ShapePiece} in memory. What it stores is immutable. It is stored at its first leaf, under a name that no item can have. */
 public final class Piece {
     private static final short PREFIX = 0x00FE;
+
+    /** Of a row's name, before the shape's: the prefix, the version, the end, and whether it is live. */
+    private static final int NAME_HEAD_BYTES = Short.BYTES + 2 * Long.BYTES + 1;
 
     /** This object, its name, its arrays, and its entry among the names. */
     private static final int OBJECT_BYTES = 400;
@@ -65,6 +71,12 @@ public final class Piece {
     /** Only within {@link PieceTable#removeAll}. */
     boolean isLeaving;
 
+    /** The number of the checkpoint that has it, or 0 if it was read from the disk. */
+    long storedIn;
+
+    /** When it was read by itself. */
+    long loadedNanos = Long.MIN_VALUE / 2;
+
     Piece(ItemName name, long version, long from, long to, byte[] row, @Nullable Tiling tiling, long mark) {
         this.name = name;
         this.layer = LAYERS.intern(ItemName.layerOf(name.toWire()));
@@ -79,6 +91,11 @@ public final class Piece {
     /** Whether a stored row of the ground is a piece. */
     public static boolean isPiece(byte[] rowName) {
         return rowName[0] == 0 && rowName[1] == (byte) PREFIX;
+    }
+
+    /** For the name of such a row. */
+    static ItemName shapeOf(byte[] rowName) {
+        return new ItemName(Arrays.copyOfRange(rowName, NAME_HEAD_BYTES, rowName.length));
     }
 
     /** The first leaf that a range which starts at this key answers for. Of a pile that is split, the lowest part has the leaf. */
@@ -144,8 +161,28 @@ public final class Piece {
         return OBJECT_BYTES + row.length + (tiling == null ? 0 : tiling.bytes() + (long) CELL_BYTES * tiling.size());
     }
 
+    Extent extent() {
+        return new Extent(name.hash(), from, to, memoryBytes());
+    }
+
     void store(Changes changes) {
+        storedIn = changes.number();
         changes.putRow(new Key(from, 0), rowName(), toWire().toByteArray());
+    }
+
+    /** Stores its {@link #clip}, if any. The checkpoint clips it again when it writes the row, so many copies take little memory. */
+    @Nullable
+    Piece storeClipped(long start, long end, Changes changes) {
+        Piece copy = clip(start, end);
+        if (copy != null) {
+            copy.storedIn = changes.number();
+            changes.putRowLater(
+                    new Key(copy.from, 0),
+                    copy.rowName(),
+                    copy.toWire().getSerializedSize(),
+                    () -> requireNonNull(clip(start, end)).toWire().toByteArray());
+        }
+        return copy;
     }
 
     void delete(Changes changes) {
@@ -153,7 +190,7 @@ public final class Piece {
     }
 
     private byte[] rowName() {
-        return ByteBuffer.allocate(Short.BYTES + 2 * Long.BYTES + 1 + name.bytes().length)
+        return ByteBuffer.allocate(NAME_HEAD_BYTES + name.bytes().length)
                 .putShort(PREFIX)
                 .putLong(version)
                 .putLong(to)

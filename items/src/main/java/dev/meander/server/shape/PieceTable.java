@@ -2,6 +2,8 @@ package dev.meander.server.shape;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import dev.meander.geo.Tiling;
 import dev.meander.index.Prefetch;
 import dev.meander.protocol.ItemName;
@@ -15,8 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** The pieces of one range, by name and by cell. A lookup reads one entry for each level at which there are any cells. */
-public final class PieceTable {
+/** The pieces that one range has in memory, by name and by cell. A lookup reads one entry for each level at which there are any cells. */
+final class PieceTable {
     private static final int LEVELS = 31;
 
     private final Map<ItemName, List<Piece>> byName = new HashMap<>();
@@ -29,12 +31,7 @@ public final class PieceTable {
 
     private long memoryBytes;
 
-    /** Takes a stored row for which {@link Piece#isPiece} holds. */
-    public void load(byte[] value) {
-        add(Piece.ofStored(value));
-    }
-
-    public long memoryBytes() {
+    long memoryBytes() {
         return memoryBytes;
     }
 
@@ -100,9 +97,13 @@ public final class PieceTable {
         return tombstones;
     }
 
+    Iterable<Piece> all() {
+        return Iterables.concat(byName.values());
+    }
+
     /** A copy. */
     List<Piece> select(Predicate<Piece> test) {
-        return byName.values().stream().flatMap(List::stream).filter(test).toList();
+        return Streams.stream(all()).filter(test).toList();
     }
 
     /** The piece of each shape of these layers that contains the position. */

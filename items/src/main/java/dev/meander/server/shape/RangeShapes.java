@@ -9,8 +9,10 @@ import dev.meander.geo.Tiling;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.Outlines;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
+import dev.meander.server.range.state.RangeState.Shortage;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.storage.Changes;
 import dev.meander.wire.QueryRequest;
@@ -24,38 +26,52 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a ground range replicates of shapes. Its pieces are in memory whenever the range's notes are. Two live pieces of one name never
- * share a leaf.
+ * What a ground range replicates of shapes. It knows its {@link Pieces} whenever the range's notes are in memory. Two live pieces of
+ * one name never share a leaf.
  */
 public final class RangeShapes {
     public static final String REBUILDING = "shapes cannot be looked up until `meander recover` has finished";
 
     private static final int MAX_ZONES = 100;
 
-    private final Set<String> layers = new TreeSet<>();
+    private final IntSupplier clusterVersion;
+    private final ShapeLayers layers;
     private long piecesEnd;
     private long floor;
     private boolean rebuilding;
-    private PieceTable table = new PieceTable();
 
-    public RangeShapes(ShapesMeta meta) {
-        layers.addAll(meta.getLayersList());
+    /** Empty unless they are {@link #known}. */
+    private Pieces pieces = new Pieces();
+
+    private boolean known;
+
+    /** Unless they are known: what they took when they last were, or 0 if that has not been saved. */
+    private long lastPieceBytes;
+
+    /** In the middle of a split: those of the parts that have yet to be split off, in order. */
+    private final List<Pieces> parts = new ArrayList<>(0);
+
+    public RangeShapes(ShapesMeta meta, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        layers = new ShapeLayers(meta, clusterVersion);
         piecesEnd = meta.getPiecesEnd();
         floor = meta.getFloor();
         rebuilding = meta.getRebuilding();
+        lastPieceBytes = meta.getPieceBytes();
     }
 
     public RangeMeta.Builder describe(RangeMeta.Builder meta) {
         return layers.isEmpty() && piecesEnd == 0 && floor == 0 && !rebuilding
                 ? meta
-                : meta.setShapes(ShapesMeta.newBuilder()
-                        .addAllLayers(layers)
+                : meta.setShapes(layers.describe(ShapesMeta.newBuilder())
                         .setPiecesEnd(piecesEnd)
                         .setFloor(floor)
-                        .setRebuilding(rebuilding));
+                        .setRebuilding(rebuilding)
+                        .setPieceBytes(clusterVersion.getAsInt() >= Protocol.SINCE_0_8 ? pieceBytes() : 0));
     }
 
     /** False if the step is taken as it would be without shapes. */
@@ -65,12 +81,11 @@ public final class RangeShapes {
                 || (!layers.isEmpty() && layers.contains(step.name().layer()));
     }
 
-    /** Those of which the range may hold a shape's own row. Not to be changed. */
-    public Set<String> layers() {
+    public ShapeLayers layers() {
         return layers;
     }
 
-    /** Before such a row is stored. */
+    /** Before a shape's own row is stored. */
     public void addLayer(String layer) {
         layers.add(layer);
     }
@@ -80,13 +95,46 @@ public final class RangeShapes {
         return new Span(first.start(), Key.max(first.end(), Key.min(range.end(), new Key(piecesEnd, 0))));
     }
 
-    public PieceTable table() {
-        return table;
+    public Pieces pieces() {
+        return pieces;
     }
 
-    /** Takes all stored pieces, or none when the range leaves memory. */
-    public void setTable(PieceTable loaded) {
-        table = loaded;
+    /** Takes all that are stored. */
+    public void setPieces(Pieces loaded) {
+        loaded.follow(pieces);
+        pieces = loaded;
+        known = true;
+    }
+
+    public void evict() {
+        lastPieceBytes = pieceBytes();
+        setPieces(new Pieces());
+        known = false;
+    }
+
+    /** What its pieces take when all are in memory, if it {@link #isCounted}. */
+    public long pieceBytes() {
+        return known ? pieces.bytes() : lastPieceBytes;
+    }
+
+    /** False until a range that a cluster of version 5 has saved is first read. */
+    public boolean isCounted() {
+        return known || piecesEnd == 0 || lastPieceBytes != 0;
+    }
+
+    /** Whether no piece that it knows is on the disk alone. */
+    public boolean isWhole() {
+        return pieces.isWhole();
+    }
+
+    /** Whether a lookup at this leaf has all its pieces in memory. */
+    public boolean canAnswerAt(long leaf) {
+        return known && pieces.use(leaf);
+    }
+
+    /** See {@link Pieces#shed}. */
+    public void shed(long wantedBytes, Shortage shortage) {
+        pieces.shed(wantedBytes, shortage);
     }
 
     public boolean isRebuilding() {
@@ -105,7 +153,7 @@ public final class RangeShapes {
         long end = Math.min(wire.getTo(), Piece.leafFrom(range.end()));
         ShapeReply.Builder reply = ShapeReply.newBuilder().setEnd(end < wire.getTo() ? end : 0);
         Piece whole = Piece.of(wire, wire.getTiling().isEmpty() ? mark : 0);
-        List<Piece> held = table.of(whole.name);
+        List<Piece> held = pieces.ofSameShape(whole);
         if (held.stream().anyMatch(other -> other.version > whole.version)) {
             return reply.build();
         }
@@ -141,7 +189,7 @@ public final class RangeShapes {
             return reply.setUnready(rebuilding ? REBUILDING : fence.noReads().getMessage())
                     .build();
         }
-        List<Piece> found = table.containing(
+        List<Piece> found = pieces.table.containing(
                 new Tiling.Probe(look.getLat(), look.getLon()),
                 layer -> look.getInsideList().contains(layer)
                         || look.getOutsideList().contains(layer));
@@ -165,22 +213,30 @@ public final class RangeShapes {
     public void rebuild(boolean begins, long version, Changes changes) {
         rebuilding = begins;
         if (begins) {
-            removeAll(table.select(_ -> true), changes);
+            removeAll(pieces.whole().select(_ -> true), changes);
             floor = Math.max(floor + 1, version);
         }
     }
 
-    /** The answer to a lookup, as {@link RowGroup}s. It leaves out the hidden layer, which is being restored. */
-    public ByteString containing(QueryRequest request, Tiling.Probe probe, String hiddenLayer) {
+    /**
+     * The answer to a lookup that it {@link #canAnswerAt can answer}, as {@link RowGroup}s, or null if its rows take over so many bytes. It
+     * leaves out the hidden layer, which is being restored.
+     */
+    public @Nullable ByteString containing(QueryRequest request, Tiling.Probe probe, String hiddenLayer, int maxBytes) {
         Set<String> named =
                 request.getLayersCount() == 1 ? Set.of(request.getLayers(0)) : Set.copyOf(request.getLayersList());
         Filter where = Filter.of(request.getWhere());
         Map<String, List<byte[]>> rows = new TreeMap<>();
-        for (Piece piece : table.containing(
+        long bytes = 0;
+        for (Piece piece : pieces.table.containing(
                 probe, layer -> named.isEmpty() ? !layer.equals(hiddenLayer) : named.contains(layer))) {
             if (where.isEmpty() || where.matches(piece.row, Rows.attributesAt(piece.row), piece.row.length)) {
-                rows.computeIfAbsent(piece.layer, _ -> new ArrayList<>())
-                        .add(request.getWithoutValues() ? Outlines.withoutValue(piece.row) : piece.row);
+                byte[] row = request.getWithoutValues() ? Outlines.withoutValue(piece.row) : piece.row;
+                bytes += row.length;
+                if (bytes > maxBytes) {
+                    return null;
+                }
+                rows.computeIfAbsent(piece.layer, _ -> new ArrayList<>()).add(row);
             }
         }
         List<ByteString> groups = new ArrayList<>(rows.size());
@@ -190,7 +246,7 @@ public final class RangeShapes {
 
     /** The range has forgotten its notes up to this number. */
     public void forget(long number, Changes changes) {
-        List<Piece> forgotten = table.tombstones().stream()
+        List<Piece> forgotten = pieces.table.tombstones().stream()
                 .filter(piece -> piece.mark <= number)
                 .toList();
         if (!forgotten.isEmpty()) {
@@ -203,7 +259,7 @@ public final class RangeShapes {
 
     /** A drop has deleted the layer up to this version, and raises the range's own floor to it. */
     public void erase(String layer, long cut, boolean leavesItems, Changes changes) {
-        removeAll(table.select(piece -> piece.version <= cut && piece.layer.equals(layer)), changes);
+        removeAll(pieces.whole().select(piece -> piece.version <= cut && piece.layer.equals(layer)), changes);
         if (!leavesItems) {
             layers.remove(layer);
         }
@@ -211,28 +267,44 @@ public final class RangeShapes {
         floor += floor == 0 ? 0 : 1;
     }
 
-    /** Moves the pieces from this key on to a range that has none yet. */
-    public void splitOff(Key key, RangeShapes higher, Changes changes) {
-        long leaf = Piece.leafFrom(key);
-        higher.piecesEnd = 0;
-        List<Piece> leaving = piecesEnd > leaf ? table.select(piece -> piece.to > leaf) : List.of();
-        table.removeAll(leaving);
-        for (Piece piece : leaving) {
-            if (piece.from >= leaf) {
-                higher.hold(piece);
-            } else {
-                piece.delete(changes);
-                addClipped(piece, piece.from, leaf, changes);
-                higher.addClipped(piece, leaf, piece.to, changes);
-            }
-        }
-        piecesEnd = table.isEmpty() ? 0 : Math.min(piecesEnd, leaf);
+    /** See {@code RangeState.halvingOfExtra}. */
+    public @Nullable List<Key> halving() {
+        return known ? PieceCuts.halving(pieces) : null;
     }
 
-    /** Takes the pieces of the two ranges that it is a merge of. */
+    /** Whether one split at all these keys, which rise, is sure to copy no more than an entry should. */
+    public boolean mayCutAtOnce(List<Key> keys) {
+        return (isCounted() && pieceBytes() * keys.size() <= PieceCuts.MAX_COPIED_BYTES)
+                || (known && new PieceCuts(keys).copiedBytes(pieces) <= PieceCuts.MAX_COPIED_BYTES);
+    }
+
+    /** Sorts the pieces into the parts of a split, and cuts each once. Each key must then be split off, the highest first. */
+    public void divide(List<Key> keys, Changes changes) {
+        List<Pieces> all = new PieceCuts(keys).divide(pieces, changes);
+        parts.addAll(all.subList(1, all.size()));
+        pieces.pin(null);
+        findEnd();
+    }
+
+    /** Moves the pieces from this key on to a range that has none yet. */
+    public void splitOff(Key key, RangeShapes higher, Changes changes) {
+        if (parts.isEmpty()) {
+            divide(List.of(key), changes);
+        }
+        higher.setPieces(parts.removeLast());
+        higher.findEnd();
+    }
+
+    private void findEnd() {
+        piecesEnd = 0;
+        pieces.forEach(piece -> piecesEnd = Math.max(piecesEnd, piece.to()));
+    }
+
+    /** Takes the pieces of the two ranges that it is a merge of. They must be whole. */
     public void takeOver(RangeShapes lower, RangeShapes higher) {
-        table = lower.table;
-        higher.table.select(_ -> true).forEach(table::add);
+        setPieces(lower.pieces);
+        pieces.follow(higher.pieces);
+        higher.pieces.whole().all().forEach(pieces::hold);
     }
 
     private void addClipped(Piece piece, long from, long to, Changes changes) {
@@ -243,19 +315,12 @@ public final class RangeShapes {
     }
 
     private void add(Piece piece, Changes changes) {
-        hold(piece);
-        piece.store(changes);
-    }
-
-    /** It counts where the piece ends, so that a split can tell that it cuts none. */
-    private void hold(Piece piece) {
-        table.add(piece);
+        pieces.store(piece, changes);
         piecesEnd = Math.max(piecesEnd, piece.to);
     }
 
-    private void removeAll(List<Piece> pieces, Changes changes) {
-        table.removeAll(pieces);
-        pieces.forEach(piece -> piece.delete(changes));
-        piecesEnd = table.isEmpty() ? 0 : piecesEnd;
+    private void removeAll(List<Piece> leaving, Changes changes) {
+        pieces.delete(leaving, changes);
+        piecesEnd = pieces.isEmpty() ? 0 : piecesEnd;
     }
 }

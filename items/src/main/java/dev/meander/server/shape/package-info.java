@@ -24,5 +24,9 @@
  *   <li><b>A recovery makes all pieces anew,</b> from the rows that are left, while every home is held. A lost range may lack pieces of any
  *       shape, and any range may have pieces of a lost write.
  * </ol>
+ *
+ * <p><b>In memory</b> a small piece takes several times its size on the disk. That counts in the range's size, and so in its splits,
+ * merges, placement and loads. When memory is short a range keeps only where each piece lies ({@code Pieces}). A new shape then needs no
+ * read, and a change or a lookup reads only the pieces that it meets ({@code PieceReads}).
  */
 package dev.meander.server.shape;

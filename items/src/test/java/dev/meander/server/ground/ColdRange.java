@@ -42,6 +42,10 @@ class ColdRange implements RangeState.Reads, Changes.Target {
         return state.apply(command, changes);
     }
 
+    Changes changes() {
+        return changes;
+    }
+
     void finishReads() {
         while (!reads.isEmpty()) {
             reads.remove().run();

@@ -3,12 +3,16 @@ package dev.meander.server.ground;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.IndexGuard;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Counters;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
@@ -20,8 +24,11 @@ import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NewItemFilterTest {
     private static final ItemName BIKE = ItemName.of("bikes".getBytes(UTF_8), "1".getBytes(UTF_8));
@@ -62,6 +69,34 @@ class NewItemFilterTest {
         ground.evict();
         assertThat(ground.memoryBytes()).isZero();
         assertThat(ground.needsRows(arrival(5, true))).isTrue();
+    }
+
+    /** A new shape's step is sent after its pieces, and has a guard if its layer has got an index meanwhile. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewItemsGuardIsJudgedWithoutItsRowAsItWouldBeInMemory(boolean hasIndexedField) {
+        GroundState resident = unread(RangeMeta.getDefaultInstance());
+        resident.loader().install();
+        ground.loader().install();
+        ground.evict();
+        ColdRange cold = new ColdRange(ground);
+        cold.importing = true;
+        ChangeRecord plain = ChangeRecord.of(arrival(5, true).getSteps().getSteps(0))
+                .withAttributes(
+                        ByteString.copyFrom(Attributes.of(Map.of(hasIndexedField ? "owner" : "colour", 7), false)),
+                        false)
+                .decided(ChangeRecord.FRESH, 5, CELL, 0, 0);
+        ChangeRecord guarded = plain.guarded(new IndexGuard(List.of("owner")).of(plain));
+
+        for (ChangeRecord step : List.of(guarded, plain, guarded)) {
+            Command entry = Command.newBuilder()
+                    .setSteps(StepRequest.newBuilder().addSteps(step.toWire()))
+                    .build();
+            assertThat(cold.apply(entry, () -> {})).hasToString(String.valueOf(resident.apply(entry, new Changes())));
+            assertThat(ground.meta()).isEqualTo(resident.meta());
+        }
+        assertThat(ground.items()).isOne();
+        assertThat(ground.partAt(BIKE.groundKey(CELL)).index()).isNull();
     }
 
     @Test
@@ -124,7 +159,8 @@ class NewItemFilterTest {
         RangeMeta recording = RangeMeta.newBuilder()
                 .setHistory(HistoryState.newBuilder().setTime(1).setLayers(HistoryRecord.ALL_LAYERS))
                 .build();
-        GroundState empty = new GroundState(Span.GROUND, recording, new Counters(), new Departures(0), records::add);
+        GroundState empty = new GroundState(
+                Span.GROUND, recording, new Counters(), new Departures(0), records::add, () -> Protocol.SINCE_0_8);
         empty.loader().install();
         empty.evict();
         ColdRange cold = new ColdRange(empty);

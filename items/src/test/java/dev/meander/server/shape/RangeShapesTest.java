@@ -12,6 +12,7 @@ import dev.meander.geo.Position;
 import dev.meander.geo.Span;
 import dev.meander.geo.Tiling;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Rows;
 import dev.meander.storage.Changes;
 import dev.meander.wire.RangeMeta;
@@ -35,7 +36,7 @@ class RangeShapesTest {
     private static final Position HIGH = leaf(ONE) < leaf(OTHER) ? OTHER : ONE;
     private static final long END = Key.FIRST_HOME.cell();
 
-    private final RangeShapes range = new RangeShapes(ShapesMeta.getDefaultInstance());
+    private final RangeShapes range = new RangeShapes(ShapesMeta.getDefaultInstance(), () -> Protocol.SINCE_0_8);
     private final Changes changes = new Changes();
     private long notesFloor;
 
@@ -65,7 +66,7 @@ class RangeShapesTest {
         assertThat(versionsAt(range, LOW)).isEmpty();
 
         range.forget(1, changes);
-        assertThat(range.table().isEmpty()).isTrue();
+        assertThat(range.pieces().isEmpty()).isTrue();
         assertThat(put(piece(10, 0, END), 0).getTicket()).isPositive();
         assertThat(versionsAt(range, LOW)).isEmpty();
     }
@@ -98,7 +99,7 @@ class RangeShapesTest {
     void eachPartOfASplitAnswersForItsOwnLeaves() {
         put(piece(10, 0, END), 0);
         RangeShapes higher =
-                new RangeShapes(range.describe(RangeMeta.newBuilder()).getShapes());
+                new RangeShapes(range.describe(RangeMeta.newBuilder()).getShapes(), () -> Protocol.SINCE_0_8);
         range.splitOff(new Key(leaf(HIGH), 0), higher, changes);
 
         assertThat(versionsAt(range, LOW)).containsExactly(10L);
@@ -161,7 +162,7 @@ class RangeShapesTest {
     }
 
     private static List<Long> versionsAt(RangeShapes shapes, Position place) {
-        return shapes.table().containing(new Tiling.Probe(place.lat(), place.lon()), _ -> true).stream()
+        return shapes.pieces().whole().containing(new Tiling.Probe(place.lat(), place.lon()), _ -> true).stream()
                 .map(piece -> piece.version)
                 .toList();
     }

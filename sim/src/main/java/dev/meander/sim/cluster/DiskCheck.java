@@ -124,12 +124,27 @@ final class DiskCheck {
     private void compare(RangeDescriptor range, Machine first, Machine other) {
         RangeMeta ours = record(first, range.getId()).getMeta();
         RangeMeta theirs = record(other, range.getId()).getMeta();
-        if (!ours.equals(theirs) || !rows(first, range).equals(rows(other, range))) {
+        if (!agree(ours, theirs) || !rows(first, range).equals(rows(other, range))) {
             throw new Violation(
                     "replicas are identical",
                     cluster.describe(range) + " differs on " + first + " and " + other + ": "
                             + Maps.difference(rows(first, range), rows(other, range)) + "\n" + ours + "\n" + theirs);
         }
+    }
+
+    /** What its notes take is a replica's own figure. One that has not saved the range since the upgrade has no count of its pieces. */
+    private static boolean agree(RangeMeta one, RangeMeta other) {
+        boolean counted =
+                one.getShapes().getPieceBytes() != 0 && other.getShapes().getPieceBytes() != 0;
+        return replicated(one, counted).equals(replicated(other, counted));
+    }
+
+    private static RangeMeta replicated(RangeMeta meta, boolean withPieceBytes) {
+        RangeMeta.Builder part = meta.toBuilder().clearNoteBytes();
+        if (meta.hasShapes() && !withPieceBytes) {
+            part.getShapesBuilder().clearPieceBytes();
+        }
+        return part.build();
     }
 
     /** Each replica sweeps expired receipts in its own time, so homes are compared without them. */

@@ -580,7 +580,7 @@ public final class Leadership {
         if (!keys.isEmpty() && replica.replicated() && !hasDepartingReader()) {
             take(RangeSplit.begin(
                     replica.descriptor(),
-                    keys,
+                    splitPolicy.affordable(keys),
                     () -> Ids.newRange(services.loop().random())));
         }
     }

@@ -272,8 +272,11 @@ public final class Replica implements Member {
     }
 
     public RangeLoad load() {
-        RangeLoad.Builder load =
-                RangeLoad.newBuilder().setRange(id()).setItems(state.items()).setBytes(state.bytes());
+        RangeLoad.Builder load = RangeLoad.newBuilder()
+                .setRange(id())
+                .setItems(state.items())
+                .setBytes(state.bytes())
+                .setExtraBytes(state.extraBytes());
         load.setInRestore(state.isInRestore())
                 .setRestoreLayer(state.restoreFence().onlyLayer());
         leadership().ifPresent(leader -> leader.splitPolicy.describe(load, leader.readMicros()));

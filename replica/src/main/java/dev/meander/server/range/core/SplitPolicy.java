@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -92,6 +93,9 @@ public final class SplitPolicy {
 
     private double heat;
 
+    /** Its {@link RangeState#extraBytes} when no cut was last found for them. */
+    private long indivisibleBytes;
+
     public SplitPolicy(Range range, Services services) {
         this.services = services;
         this.kind = RangeKind.of(range.span().start());
@@ -122,7 +126,22 @@ public final class SplitPolicy {
 
     private double fullness() {
         RangeState state = range.state();
-        return range.policy().fullness(kind, (double) state.items(), (double) state.bytes());
+        return range.policy().fullness(kind, (double) state.items(), (double) (state.bytes() + state.extraBytes()));
+    }
+
+    /** Cuts by whatever most of it is. Shapes that overlap, or the receipts of one item, may make a range that no cut helps. */
+    private List<Key> bySize() {
+        RangeState state = range.state();
+        long extra = state.extraBytes();
+        double ofItems = range.policy().fullness(kind, (double) state.items(), (double) state.bytes());
+        if (ofItems > 1 || state.bytes() >= extra) {
+            return state.items() > 1 && range.knowsQuantiles()
+                    ? cutItems(ways(Math.max(1, ofItems), MAX_WAYS))
+                    : List.of();
+        }
+        List<Key> cut = Math.abs(extra - indivisibleBytes) > extra / 8 ? state.halvingOfExtra() : null;
+        indivisibleBytes = cut != null && cut.isEmpty() ? extra : indivisibleBytes;
+        return requireNonNullElse(cut, List.of());
     }
 
     void describe(RangeLoad.Builder load, double readMicros) {
@@ -187,16 +206,33 @@ public final class SplitPolicy {
 
     /** Where to split now; usually nowhere. */
     List<Key> choose(long nowNanos, double readMicros) {
-        double size = fullness();
-        if (size > 1 && range.state().items() > 1 && range.knowsQuantiles()) {
+        List<Key> cuts = fullness() > 1 ? bySize() : List.of();
+        if (!cuts.isEmpty()) {
             services.counters().count(SPLITS_BY_SIZE);
-            return cutItems(ways(size, MAX_WAYS));
+            return cuts;
         }
         long hotNanos = nowNanos - coolNanos;
         boolean due = hotNanos >= HOT_FOR_NANOS
                 && isStillLoaded(nowNanos, readMicros)
                 && (hotNanos >= LASTING_NANOS || !isOneOfMany());
         return due ? byLoad(ways(heat, MAX_HOT_WAYS), nowNanos, readMicros) : List.of();
+    }
+
+    /** An even choice of as many of these cuts as one entry may make. The parts are cut further if they still need it. */
+    List<Key> affordable(List<Key> keys) {
+        Span whole = range.span();
+        List<Key> cuts = keys.stream()
+                .filter(key -> whole.start().isBefore(key) && key.isBefore(whole.end()))
+                .sorted()
+                .distinct()
+                .toList();
+        while (cuts.size() > 1 && !range.state().mayCutAtOnce(cuts)) {
+            List<Key> more = cuts;
+            cuts = IntStream.range(0, more.size() / 2)
+                    .mapToObj(i -> more.get(2 * i + 1))
+                    .toList();
+        }
+        return cuts;
     }
 
     /** Whether much of the other ground that is led here is loaded too, and not far less densely. Of a few, all must be. */

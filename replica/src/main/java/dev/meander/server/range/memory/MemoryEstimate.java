@@ -4,7 +4,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RangeState;
 
-/** What the rows of a range will take in memory, going by the ranges of its kind that have been loaded. */
+/** What a range will take in memory: its rows, going by the ranges of its kind that have been loaded, and what it has beside them. */
 final class MemoryEstimate {
     private static final class Loads {
         /** Beyond an item's {@link RangeState#bytes}. It stands until a load shows less. */
@@ -26,18 +26,24 @@ final class MemoryEstimate {
     private final Loads others = new Loads(40);
 
     long of(Replica replica) {
-        return (long) (replica.bulk * usualBytes(replica));
+        return (long) (replica.bulk * usualBytes(replica)) + replica.state().memoryBesideRows();
     }
 
     /** For a range that has turned out to need far more than others of its size. */
     void correct(Replica replica, long bytes) {
-        replica.bulk = Math.max(1, (double) bytes / usualBytes(replica));
+        replica.bulk = Math.max(1, (double) (bytes - replica.state().memoryBesideRows()) / usualBytes(replica));
     }
 
     void loaded(Replica replica) {
         RangeState state = replica.state();
+        if (!state.resident()) {
+            return;
+        }
+        if (replica.bulk > 1) {
+            correct(replica, state.memoryBytes());
+        }
         loadsLike(replica).items += state.items();
-        loadsLike(replica).extraBytes += state.memoryBytes() - state.bytes();
+        loadsLike(replica).extraBytes += state.memoryBytes() - state.memoryBesideRows() - state.bytes();
     }
 
     private long usualBytes(Replica replica) {

@@ -150,6 +150,9 @@ public final class Residency implements ReplicaHost.Memory {
     public boolean prepare(Replica replica, Command command, long nowNanos) {
         RangeState state = replica.state();
         replica.usedNanos = nowNanos;
+        if (command.hasSplit() && !state.prepareSplit(readsFor(replica))) {
+            return false;
+        }
         if (state.resident()) {
             if (!isWorthShedding(replica) || state.needsRows(command) || !budget.tryEvict(replica)) {
                 return true;
@@ -350,7 +353,7 @@ public final class Residency implements ReplicaHost.Memory {
             }
             budget.add(bytes, 0);
             wanted.removeFirst();
-            RangeState.Loader loader = replica.state().loader();
+            RangeState.Loader loader = replica.state().budgetedLoader();
             reading.put(replica, loader);
             reads++;
             WholeRead read = new WholeRead(loader, bytes);
@@ -368,10 +371,8 @@ public final class Residency implements ReplicaHost.Memory {
         budget.add(-read.reservedBytes, 0);
         RangeState.Loader loader = read.loader;
         boolean current = reading.remove(replica, loader);
-        if (current && (read.isFull() || replica.bulk > 1)) {
-            estimate.correct(replica, read.bytesFor(replica.state().items()));
-        }
         if (current && read.isFull()) {
+            estimate.correct(replica, read.bytesFor(replica.state().items()));
             // Whoever needs the rows asks again, and then gets the room that they take.
             allFit = false;
             replica.wake();

@@ -100,7 +100,12 @@ public final class SnapshotSender {
 
     private boolean hasRoomFor(Replica replica) {
         return transfers < MAX_LARGE_TRANSFERS
-                || (transfers < MAX_TRANSFERS && transferBytes + replica.state().bytes() < SMALL_COPIES_BYTES);
+                || (transfers < MAX_TRANSFERS && transferBytes + bytesOf(replica) < SMALL_COPIES_BYTES);
+    }
+
+    /** Pieces take less on the disk than they count for, so a receiver errs on the safe side. */
+    private static long bytesOf(Replica replica) {
+        return replica.state().bytes() + replica.state().extraBytes();
     }
 
     private final class Transfer {
@@ -119,7 +124,7 @@ public final class SnapshotSender {
             this.target = target;
             this.replica = target.replica;
             this.span = replica.span();
-            this.bytes = replica.state().bytes();
+            this.bytes = bytesOf(replica);
         }
 
         /** A copy that would be refused is never read. */

@@ -124,10 +124,17 @@ public interface RangeState {
         return RangeMeta.newBuilder()
                 .setShapes(left.toBuilder()
                         .addAllLayers(right.getLayersList())
+                        .setAnyLayer(left.getAnyLayer() || right.getAnyLayer())
+                        .setPieceBytes(
+                                isCounted(left) && isCounted(right) ? left.getPieceBytes() + right.getPieceBytes() : 0)
                         .setPiecesEnd(Math.max(left.getPiecesEnd(), right.getPiecesEnd()))
                         .setFloor(Math.max(left.getFloor(), right.getFloor()))
                         .setRebuilding(left.getRebuilding() || right.getRebuilding()))
                 .build();
+    }
+
+    private static boolean isCounted(ShapesMeta shapes) {
+        return shapes.getPiecesEnd() == 0 || shapes.getPieceBytes() != 0;
     }
 
     RangeMeta meta();
@@ -158,11 +165,28 @@ public interface RangeState {
 
     long items();
 
+    /** Of its items. */
     long bytes();
+
+    /** What else every replica must hold, and a split can divide: the memory of its shapes' pieces, or of its request keys' receipts. */
+    default long extraBytes() {
+        return 0;
+    }
+
+    /** The memory that it takes beside its items when it is resident, as far as it knows. */
+    default long memoryBesideRows() {
+        return 0;
+    }
 
     boolean resident();
 
+    /** Reads all that any command or split needs. */
     Loader loader();
+
+    /** For a server that has made room for its items and its {@link #memoryBesideRows}. What else it finds stays on the disk. */
+    default Loader budgetedLoader() {
+        return loader();
+    }
 
     /** Gives up all its rows. */
     void evict();
@@ -239,6 +263,21 @@ public interface RangeState {
     /** The size of those that this state has written, whether or not they are still there. */
     default long keptBytes() {
         return 0;
+    }
+
+    /** The one key that halves its {@link #extraBytes}, or none if no split would. Null if it cannot tell now. */
+    default @Nullable List<Key> halvingOfExtra() {
+        return List.of();
+    }
+
+    /** False if a split at all these keys, which rise, might copy more than one entry should. */
+    default boolean mayCutAtOnce(List<Key> cuts) {
+        return true;
+    }
+
+    /** Whether it has what a split needs beside its rows. If not, it has begun to read that. */
+    default boolean prepareSplit(Reads reads) {
+        return true;
     }
 
     /** Says that these keys, which rise, are about to be split off, the highest first. */
