@@ -17,8 +17,9 @@ class PrepareTest {
     Path dir;
 
     @Test
-    void serversStartFromThePreparedCacheAndWithoutItOnceItIsDamaged() throws IOException, InterruptedException {
+    void serversStartFromThePreparedCacheOnlyWhileItIsWholeAndOfTheseJars() throws IOException, InterruptedException {
         Launcher.installWithJars(dir);
+        Files.move(dir.resolve("lib/0.jar"), dir.resolve("lib/meander-own.jar"));
         assertThat(startServer("-Xmx200m")).doesNotContain(LINKED);
 
         assertThat(Launcher.shell(dir, "./meander prepare").ok().err()).isEmpty();
@@ -31,12 +32,31 @@ class PrepareTest {
         Launcher.shell(dir, "./meander prepare").ok();
         assertThat(Files.getLastModifiedTime(cache)).isEqualTo(made);
 
-        cache.toFile().setWritable(true);
-        try (RandomAccessFile file = new RandomAccessFile(cache.toFile(), "rw")) {
-            file.seek(file.length() / 4);
-            file.write(new byte[1 << 20]);
-        }
+        // Java itself would run the classes of the former jar.
+        Path jar = dir.resolve("lib/meander-own.jar");
+        FileTime installed = Files.getLastModifiedTime(jar);
+        byte[] original = Files.readAllBytes(jar);
+        flip(jar, 10);
+        Files.setLastModifiedTime(jar, installed);
         assertThat(startServer("-Xmx200m")).doesNotContain(LINKED);
+        Files.setLastModifiedTime(Files.write(jar, original), installed);
+        assertThat(startServer("-Xmx200m")).contains(LINKED);
+
+        // Among its objects, where Java itself would give up.
+        flip(cache, Files.size(cache) - (1 << 20));
+        assertThat(startServer("-Xmx200m")).doesNotContain(LINKED);
+        Launcher.shell(dir, "./meander prepare").ok();
+        assertThat(startServer("-Xmx200m")).contains(LINKED);
+    }
+
+    private static void flip(Path path, long position) throws IOException {
+        path.toFile().setWritable(true);
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(position);
+            int old = file.read();
+            file.seek(position);
+            file.write(old ^ 1);
+        }
     }
 
     /** Returns Java's log of the cache. */

@@ -1,14 +1,12 @@
 package dev.meander.launch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -24,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The JDK's ahead-of-time cache for servers and gateways: their classes, loaded and linked in a {@link Rehearsal}. It suits
- * only the Java and the jars that made it, so each installation makes its own. Java ignores one that is missing, stale or
- * damaged. See journal/cold-code.md.
+ * only the Java and the jars that made it, so each installation makes its own. Java does not notice every cache that is stale or
+ * damaged, so one is used only while the launcher gives it the <em>seal</em> that is saved beside it. See journal/cold-code.md.
  */
 final class AotCache {
     private static final Logger LOG = LoggerFactory.getLogger(AotCache.class);
@@ -36,6 +34,7 @@ final class AotCache {
     /** By then a server has compiled what it needs most, and one that was only being tried has ended. */
     private static final Duration DELAY = Duration.ofMinutes(1);
 
+    private static final Path NOTHING = Path.of("/dev/null");
     private static final long ROOM_BESIDE_HEAP = 1500L << 20;
     private static final Duration STEP_PATIENCE = Duration.ofMinutes(15);
 
@@ -60,7 +59,7 @@ final class AotCache {
     /** For a process that is to start from it, or else to make it. */
     List<String> flags() {
         List<String> flags = new ArrayList<>(List.of("-D" + PROPERTY + "=" + file));
-        if (Files.exists(file)) {
+        if (isCurrent()) {
             flags.add("-XX:AOTCache=" + file);
             flags.addAll(Runtime.version().feature() == 25 ? PROFILE_PROMPTLY : List.of());
         }
@@ -101,19 +100,24 @@ final class AotCache {
 
     boolean isCurrent() {
         try {
-            return Files.exists(file) && Files.readString(beside(".inputs")).equals(inputs());
+            return Files.readString(beside(".seal")).equals(seal(file));
         } catch (IOException e) {
             return false;
         }
     }
 
-    /** What Java compares before it uses a cache. */
-    private static String inputs() {
-        return Splitter.on(File.pathSeparator)
-                .splitToStream(System.getProperty("java.class.path"))
-                .map(File::new)
-                .map(jar -> jar.getName() + " " + jar.length() + " " + jar.lastModified() / 1000 + "\n")
-                .collect(joining("", System.getProperty("java.vendor") + " " + Runtime.version() + "\n", ""));
+    /** Of this file's content, and of the Java and the jars that are installed now. */
+    private String seal(Path cache) throws IOException {
+        ProcessBuilder launcher = new ProcessBuilder(
+                        file.resolveSibling("meander").toString(), "--seal", cache.toString())
+                .redirectErrorStream(true);
+        launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Process process = launcher.start();
+        String seal = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(seal.strip());
+        }
+        return seal;
     }
 
     private FileChannel openLock() throws IOException {
@@ -125,7 +129,7 @@ final class AotCache {
     }
 
     private void make(List<String> prefix) throws IOException {
-        String inputs = inputs();
+        String installed = seal(NOTHING);
         Path scratch = Files.createDirectories(beside(".work"));
         // A maker that was killed may have left a folder, and a process that still writes there.
         MoreFiles.deleteDirectoryContents(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -134,11 +138,11 @@ final class AotCache {
             Path made = dir.resolve("cache");
             step(prefix, dir, "-XX:AOTMode=record", Rehearsal.class.getName(), dir.toString());
             step(prefix, dir, "-XX:AOTMode=create", "-XX:AOTCache=" + made);
-            try (FileChannel written = FileChannel.open(made.toRealPath())) {
-                written.force(true);
+            if (!seal(NOTHING).equals(installed)) {
+                throw new LaunchException("the installation has changed during the rehearsal");
             }
+            Files.writeString(beside(".seal"), seal(made));
             Files.move(made, file, StandardCopyOption.ATOMIC_MOVE);
-            Files.writeString(beside(".inputs"), inputs);
         } finally {
             MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
         }
