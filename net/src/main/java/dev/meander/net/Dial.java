@@ -1,7 +1,9 @@
 package dev.meander.net;
 
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ConnectTimeoutException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.concurrent.TimeUnit;
  * has been silent for a moment, as in RFC 8305. On the loop.
  */
 final class Dial {
+    private static final int CONNECT_MILLIS = 1000;
+
     private static final long HEAD_START_MILLIS = 250;
 
     private final PassLoop loop;
@@ -33,9 +37,18 @@ final class Dial {
             return;
         }
         trying++;
-        Sockets.client(loop).handler(new Attempt()).connect(untried.remove()).addListener(ended -> {
+        InetSocketAddress address = untried.remove();
+        ChannelFuture connecting = Sockets.client(loop).handler(new Attempt()).connect(address);
+        Timeout timeout = new Timeout(loop, CONNECT_MILLIS, () -> connecting.cancel(false));
+        connecting.addListener(ended -> {
+            timeout.cancel();
             if (!ended.isSuccess()) {
-                failed(ended.cause());
+                Sockets.close(connecting.channel());
+                failed(
+                        ended.isCancelled()
+                                ? new ConnectTimeoutException(
+                                        "connection timed out after " + CONNECT_MILLIS + " ms: " + address)
+                                : ended.cause());
             }
         });
         if (!untried.isEmpty()) {

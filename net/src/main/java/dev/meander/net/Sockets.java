@@ -29,7 +29,7 @@ import java.util.List;
 /** The transport (epoll on Linux, NIO elsewhere) and the options of every socket. */
 final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
-    private static final int CONNECT_MILLIS = 1000;
+
     private static final int VANISHED_SECONDS = 30;
 
     /** Linux takes a link for a conversation if it sends within 40 ms of receiving. This leaves time for a late read. */
@@ -93,7 +93,8 @@ final class Sockets {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                // Dial has its own.
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, DIALLED);
         setOptions(bootstrap::option, REPLY_READS_PER_PASS);
         return bootstrap;

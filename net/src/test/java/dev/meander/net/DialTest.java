@@ -3,11 +3,13 @@ package dev.meander.net;
 import static dev.meander.net.Probe.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.protocol.Protocol;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,19 @@ class DialTest {
         dial(List.of(refusing, refusing));
         assertThat(next(client.closed)).contains("refused");
         client.close();
+        assertThat(client.closed).isEmpty();
+    }
+
+    @Test
+    void aThreadThatIsHeldUpForLongerThanADialMayTakeStillConnects() throws Exception {
+        PassLoop loop = (PassLoop) client.runtime.eventLoop();
+        SocketLink link = SocketLink.dialled(loop, Security.none(), client, Protocol.CLIENT, false);
+        Dial dial = new Dial(loop, link, List.of(loopback(server.listen())));
+        client.run(() -> {
+            dial.tryNext();
+            loop.execute(() -> loop.execute(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1500))));
+        });
+        assertThat(client.ask(next(client.opened)::writable)).isTrue();
         assertThat(client.closed).isEmpty();
     }
 

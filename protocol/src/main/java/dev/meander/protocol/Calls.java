@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * another cluster than the one that a request names does nothing with it, so that request counts as not sent.
  */
 public final class Calls {
-    private static final long SWEEP_NANOS = 20_000_000;
+
     private static final long RECONNECT_NANOS = 100_000_000;
     private static final long SILENCE_NANOS = 3_000_000_000L;
     /** Longer than any call, which a link that has been replaced may still have to answer. */
@@ -35,6 +35,7 @@ public final class Calls {
     private final Loop loop;
     private final Network network;
     private final CausalClock causalClock;
+    private final Attention attention;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final CallTable<Call> calls = new CallTable<>();
 
@@ -75,6 +76,9 @@ public final class Calls {
         final long cluster;
         final Consumer<Message> onReply;
 
+        /** A ping's time is there to judge its server by. So it also lasts until this time of the thread's {@link Attention}. */
+        long attendedDeadlineNanos = Long.MIN_VALUE;
+
         Call(Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply) {
             super(connection.unanswered, deadlineNanos);
             this.connection = connection;
@@ -91,6 +95,7 @@ public final class Calls {
         this.loop = loop;
         this.network = network;
         this.causalClock = new CausalClock(loop);
+        this.attention = new Attention(loop, this::sweep);
     }
 
     /** A server's: it goes with its requests to other servers, and follows theirs and their replies. */
@@ -218,7 +223,7 @@ public final class Calls {
 
     public void call(String address, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         Connection connection = connection(address);
-        long id = begin(connection, loop.nanos() + timeoutNanos, onReply);
+        long id = begin(connection, loop.nanos() + timeoutNanos, request.hasPing(), onReply);
         if (!connection.offer(request.setCall(id))) {
             calls.remove(id);
             String reason = address + ": " + (connection.closed ? connection.reason : "too much is waiting to be sent");
@@ -245,7 +250,7 @@ public final class Calls {
             call(address, request, deadlineNanos - loop.nanos(), onReply);
             return request.getCall();
         }
-        long id = begin(connection, deadlineNanos, onReply);
+        long id = begin(connection, deadlineNanos, query == null, onReply);
         connection.used = true;
         new FlatRequest(id, cluster, timeoutMs, origin, query, true).sendOn(connection.link);
         return id;
@@ -265,7 +270,7 @@ public final class Calls {
         Connection connection = connection(address);
         long deadlineNanos = loop.nanos() + timeoutNanos;
         for (int place = 0; place < count; place++) {
-            begin(connection, deadlineNanos, new Bundled(bundle, place, replies));
+            begin(connection, deadlineNanos, false, new Bundled(bundle, place, replies));
         }
     }
 
@@ -278,12 +283,16 @@ public final class Calls {
         return call;
     }
 
-    private long begin(Connection connection, long deadlineNanos, Consumer<Message> onReply) {
+    private long begin(Connection connection, long deadlineNanos, boolean ping, Consumer<Message> onReply) {
         Call call = new Call(connection, cluster, deadlineNanos, onReply);
+        if (ping) {
+            long now = loop.nanos();
+            call.attendedDeadlineNanos = attention.at(now) + deadlineNanos - now;
+        }
         calls.add(call);
         if (!sweeping) {
             sweeping = true;
-            loop.schedule(SWEEP_NANOS, this::sweep);
+            attention.await(loop.nanos());
         }
         return call.id;
     }
@@ -345,10 +354,15 @@ public final class Calls {
     }
 
     private void sweep() {
-        calls.sweep(loop.nanos()).forEach(call -> fail(call.id, "no reply in time"));
+        long now = loop.nanos();
+        for (Call call : calls.sweep(now)) {
+            if (attention.at(now) >= call.attendedDeadlineNanos) {
+                fail(call.id, "no reply in time");
+            }
+        }
         sweeping = !calls.isEmpty();
-        if (sweeping) {
-            loop.schedule(SWEEP_NANOS, this::sweep);
+        if (!sweeping) {
+            attention.settle();
         }
     }
 
@@ -359,7 +373,7 @@ public final class Calls {
         }
         Connection connection = call.connection;
         boolean unsent = connection.unsent.removeIf(message -> message.getCall() == id);
-        if (!connection.closed && loop.nanos() - connection.heardNanos > SILENCE_NANOS) {
+        if (!connection.closed && attention.at(loop.nanos()) - connection.silentSinceNanos > SILENCE_NANOS) {
             // After a partition, a new connection recovers sooner than TCP's backed-off retransmission.
             connection.link.close();
         }
@@ -387,6 +401,10 @@ public final class Calls {
         final CallTable.Line<Call> unanswered = new CallTable.Line<>();
         final List<Message> unsent = new ArrayList<>();
         long heardNanos = loop.nanos();
+
+        /** The same by {@link #attention}. */
+        long silentSinceNanos = attention.at(heardNanos);
+
         boolean open;
         boolean introduced;
         boolean used;
@@ -453,7 +471,7 @@ public final class Calls {
 
         @Override
         public void received(Link link, Message message) {
-            heardNanos = loop.nanos();
+            heard();
             if (!isReadable(link, message)) {
                 return;
             }
@@ -477,7 +495,7 @@ public final class Calls {
 
         @Override
         public void receivedFlat(Link link, Flat frame) {
-            heardNanos = loop.nanos();
+            heard();
             FlatReply reply = (FlatReply) frame;
             Call call = calls.remove(reply.call());
             if (call == null) {
@@ -490,6 +508,11 @@ public final class Calls {
             } else {
                 call.onReply.accept(reply.toMessage());
             }
+        }
+
+        private void heard() {
+            heardNanos = loop.nanos();
+            silentSinceNanos = attention.at(heardNanos);
         }
 
         private void answered(StepReply bundle) {

@@ -71,6 +71,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private boolean closing;
     private boolean removed;
     private boolean advancing;
+    private boolean inLine;
     private boolean flushing;
 
     protected Connection(Worker worker, Channel channel) {
@@ -220,7 +221,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         advancing = true;
         try {
-            while (!closing && !waiting.isEmpty() && channel.isWritable() && offer(waiting.peek())) {
+            while (!closing && !waiting.isEmpty() && channel.isWritable() && hasTurn() && offer(waiting.peek())) {
                 ReferenceCountUtil.release(waiting.poll());
             }
         } catch (RuntimeException | Error e) {
@@ -244,6 +245,17 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         if (inputEnded && drained && !busy()) {
             closeWhenSent();
         }
+    }
+
+    private boolean hasTurn() {
+        if (!inLine && !worker.line().hasTime()) {
+            inLine = true;
+            worker.line().add(() -> {
+                inLine = false;
+                advance();
+            });
+        }
+        return !inLine;
     }
 
     /** Feeds the decoder until a message has to wait, and counts the input that is left. */
@@ -279,6 +291,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Drops a silent caller, and offers a stalled one for eviction. */
     final void tick() {
         age.tick();
+        if (inLine) {
+            // The silence is the gateway's.
+            return;
+        }
         pace.tick(valve.hasOutput() || (holdsMemory() && !busy()));
         boolean crowded = surplus || worker.limits().isCrowded();
         if (pace.isSilentFor(crowded ? CROWDED_IDLE_SECONDS : IDLE_SECONDS)

@@ -1,5 +1,7 @@
 package dev.meander.client.internal.routing;
 
+import dev.meander.protocol.Attention;
+
 /**
  * Judges one link to a server by its <em>silence</em>: the time for which it has owed a reply to a read or a ping, and sent not a
  * byte. The size of an answer plays no part in that, and nor does time in which the thread paid no {@link Attention}.
@@ -23,6 +25,8 @@ final class FailureDetector {
 
     private final Attention attention;
     private long heardNanos = NEVER;
+    /** The same by {@link #attention}. */
+    private long heardAttendedNanos = NEVER;
     /** Its last call failed in transit, and nothing has been heard since. */
     private boolean failed;
 
@@ -66,7 +70,8 @@ final class FailureDetector {
         failed = false;
         wanted = 0;
         heardNanos = Math.max(heardNanos, atNanos);
-        silentSinceNanos = Math.max(silentSinceNanos, attention.at(atNanos));
+        heardAttendedNanos = Math.max(heardAttendedNanos, attention.at(atNanos));
+        silentSinceNanos = Math.max(silentSinceNanos, heardAttendedNanos);
     }
 
     void answeredRead(long sentNanos) {
@@ -75,7 +80,7 @@ final class FailureDetector {
 
     /** A call has failed in transit. One that only ran out of time says little against a server that is answering. */
     void lost(boolean unsent, long now) {
-        failed |= unsent || now - heardNanos > DOWN_NANOS;
+        failed |= unsent || attention.at(now) - heardAttendedNanos > DOWN_NANOS;
     }
 
     long heardNanos() {

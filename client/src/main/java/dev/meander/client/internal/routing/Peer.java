@@ -2,6 +2,7 @@ package dev.meander.client.internal.routing;
 
 import static dev.meander.client.internal.routing.FailureDetector.NEVER;
 
+import dev.meander.protocol.Attention;
 import dev.meander.protocol.Failover;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.LoadOrder;

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.routing;
 
+import dev.meander.protocol.Attention;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.FlatReply;

@@ -1,5 +1,7 @@
 package dev.meander.client.internal.routing;
 
+import dev.meander.protocol.Attention;
+
 /**
  * Notices a queue that all of a thread's links share, as when the client sends more packets than its own network carries. No server
  * sees that queue, so their word keeps every {@link Window} open. It shows in that even the quickest reply of many servers is late.

@@ -1,13 +1,11 @@
-package dev.meander.client.internal.routing;
-
-import dev.meander.protocol.Loop;
+package dev.meander.protocol;
 
 /**
  * The clock by which servers' silence is measured. It stands still while the thread is held up, by a pause, cold code or a starved
  * machine, since replies then lie unread and links do not open. Otherwise a late client would find all its servers stalled or dead, and
  * take on the most work when it has the least time. See journal/cold-clients.md.
  */
-final class Attention {
+public final class Attention {
     /** One hold-up counts for about this long at most. So a server that is taken for stalled has missed many passes of the loop. */
     private static final long TICK_NANOS = 20_000_000;
 
@@ -17,28 +15,35 @@ final class Attention {
     private static final long IDLE = Long.MAX_VALUE / 2;
 
     private final Loop loop;
+    private final Runnable onTick;
     private long missedNanos;
     private long dueNanos = IDLE;
     private int awaited;
 
-    Attention(Loop loop) {
+    public Attention(Loop loop) {
+        this(loop, () -> {});
+    }
+
+    /** {@code onTick} runs about every 20 ms while a reply is awaited. */
+    Attention(Loop loop, Runnable onTick) {
         this.loop = loop;
+        this.onTick = onTick;
     }
 
     /** Its reading at this time of the loop's, which is now or just before. */
-    long at(long nanos) {
+    public long at(long nanos) {
         return nanos - missedNanos - Math.max(0, nanos - dueNanos);
     }
 
     /** It looks out for hold-ups only while a reply is awaited, so an idle thread sleeps. {@link #settle} must follow. */
-    void await(long now) {
+    public void await(long now) {
         awaited++;
         if (dueNanos == IDLE) {
             tickAfter(now);
         }
     }
 
-    void settle() {
+    public void settle() {
         awaited--;
     }
 
@@ -51,8 +56,9 @@ final class Attention {
         long now = loop.nanos();
         missedNanos += Math.max(0, now - dueNanos);
         dueNanos = IDLE;
-        if (awaited > 0) {
-            tickAfter(now);
+        onTick.run();
+        if (awaited > 0 && dueNanos == IDLE) {
+            tickAfter(loop.nanos());
         }
     }
 }
