@@ -8,12 +8,14 @@ import dev.meander.client.Geometries;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
+import dev.meander.geo.CoordinateSystems;
 import dev.meander.geo.Geometry;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +33,7 @@ public final class GeoJson {
 
     private static final int SMALL_VALUES = 300;
 
-    private static final Set<String> MEMBERS = Set.of("type", "coordinates", "geometry", "features", "id");
+    private static final Set<String> MEMBERS = Set.of("type", "coordinates", "geometry", "features", "id", "crs");
 
     /** What a vertex takes in memory once it is indexed. So does a circle, and each ring and polygon beyond its vertices. */
     private static final int ARRAY_BYTES = 400;
@@ -61,7 +63,7 @@ public final class GeoJson {
         return reader;
     }
 
-    /** The vertices of a LineString, by itself or as the one feature. Throws like {@link #polygon}. */
+    /** The vertices of a LineString, or of a MultiLineString without gaps, by itself or as the one feature. Throws like {@link #polygon}. */
     public static List<Position> route(byte[] body) {
         return vertices(WriteFields.parse(body, new GeoJson()::value));
     }
@@ -76,10 +78,21 @@ public final class GeoJson {
             throw invalid("the route must be a GeoJSON object of the type LineString");
         }
         return switch (type) {
-            case "LineString" ->
-                array(object.get("coordinates"), "a LineString's coordinates").stream()
-                        .map(vertex -> position(vertex, "a LineString's coordinates are an array of them"))
-                        .toList();
+            case "LineString" -> line(object.get("coordinates"));
+            case "MultiLineString" -> {
+                List<Position> joined = new ArrayList<>();
+                for (Object line : array(object.get("coordinates"), "a MultiLineString's coordinates")) {
+                    List<Position> next = line(line);
+                    if (!joined.isEmpty()
+                            && !next.isEmpty()
+                            && !joined.removeLast().equals(next.getFirst())) {
+                        throw invalid(
+                                "a route is one line, and this MultiLineString has gaps; search along each of its lines, or join them in one LineString");
+                    }
+                    joined.addAll(next);
+                }
+                yield joined;
+            }
             case "Feature" -> vertices(object.get("geometry"));
             case "FeatureCollection" -> {
                 List<?> features = array(object.get("features"), "features");
@@ -90,6 +103,49 @@ public final class GeoJson {
             }
             default -> throw invalid("the route's type must be LineString, not " + Errors.quote(String.valueOf(type)));
         };
+    }
+
+    private static List<Position> line(@Nullable Object coordinates) {
+        return array(coordinates, "a LineString's coordinates").stream()
+                .map(vertex -> position(vertex, "a LineString's coordinates are an array of them"))
+                .toList();
+    }
+
+    /** Of the {@code crs} that the parser is on, which GeoJSON had before RFC 7946. Null names no system. */
+    private void requireWgs84(JsonParser json) {
+        Object crs = tree(json);
+        if (crs != null && !CoordinateSystems.isWgs84(crs)) {
+            throw invalid("the crs" + CoordinateSystems.FOREIGN);
+        }
+    }
+
+    /** As {@link #value}, with all members. */
+    private @Nullable Object tree(JsonParser json) {
+        count();
+        if (json.isExpectedStartArrayToken()) {
+            List<@Nullable Object> list = new ArrayList<>();
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                list.add(tree(json));
+            }
+            return list;
+        } else if (json.isExpectedStartObjectToken()) {
+            Map<String, @Nullable Object> object = new LinkedHashMap<>();
+            for (String name = json.nextName(); name != null; name = json.nextName()) {
+                json.nextToken();
+                object.put(name, tree(json));
+            }
+            return object;
+        }
+        return json.currentToken() == JsonToken.VALUE_NULL
+                ? null
+                : json.currentToken().isNumeric() ? json.getNumberValue() : json.getString();
+    }
+
+    private void count() {
+        if (++values > MAX_VALUES) {
+            throw new MeanderException(
+                    ErrorCode.TOO_LARGE, "a polygon or a route is limited to " + Polygon.MAX_VERTICES + " vertices");
+        }
     }
 
     private Object wholeValue(JsonParser json) {
@@ -153,6 +209,8 @@ public final class GeoJson {
                             name = json.nextName()) {
                         if (json.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
                             addFences(json, fences, numericIds, betweenSteps);
+                        } else if (name.equals("crs")) {
+                            new GeoJson().requireWgs84(json);
                         }
                         collection |= name.equals("type") && json.getString().equals("FeatureCollection");
                         json.skipChildren();
@@ -212,6 +270,8 @@ public final class GeoJson {
         for (String name = json.nextName(); name != null; name = json.nextName()) {
             if (json.nextToken() == JsonToken.START_OBJECT && name.equals("properties")) {
                 object.put(name, members(json, Set.of("radius_m")));
+            } else if (name.equals("crs") && wanted.contains(name)) {
+                requireWgs84(json);
             } else if (wanted.contains(name)) {
                 object.put(name, name.equals("id") ? idOf(json) : value(json));
             } else {
@@ -223,10 +283,7 @@ public final class GeoJson {
 
     /** As lists and maps, without the members that do not matter. They may come in any order. */
     private Object value(JsonParser json) {
-        if (++values > MAX_VALUES) {
-            throw new MeanderException(
-                    ErrorCode.TOO_LARGE, "a polygon or a route is limited to " + Polygon.MAX_VERTICES + " vertices");
-        }
+        count();
         if (json.isExpectedStartArrayToken()) {
             List<Object> list = new ArrayList<>();
             while (json.nextToken() != JsonToken.END_ARRAY) {
