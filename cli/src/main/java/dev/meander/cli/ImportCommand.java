@@ -115,6 +115,12 @@ final class ImportCommand extends ClientCommand implements Report {
     private String decimalMark = "";
 
     @Option(
+            names = "--counterclockwise",
+            paramLabel = "SIDE",
+            description = "inside or outside: what such a ring means in the zones of GBFS 2.")
+    private String counterclockwise = "";
+
+    @Option(
             names = "--verbatim",
             description =
                     "Keep the apostrophes that an export puts before formulas, and quoted lines that look like rows.")
@@ -192,7 +198,8 @@ final class ImportCommand extends ClientCommand implements Report {
     @Override
     public Integer call() throws IOException {
         if (Files.isDirectory(file)) {
-            throw new IllegalArgumentException(file + " is a folder, not a file");
+            throw new IllegalArgumentException(
+                    file + " is a folder, not a file; import each of its files, such as the parts of a Parquet table");
         }
         try (InputStream in = isInput() ? terminal().in() : Files.newInputStream(file)) {
             dryRun |= print;
@@ -351,7 +358,8 @@ final class ImportCommand extends ClientCommand implements Report {
                         westPositive,
                         shortRows,
                         decimalMark,
-                        textColumns));
+                        textColumns,
+                        counterclockwise));
     }
 
     private boolean isInput() {

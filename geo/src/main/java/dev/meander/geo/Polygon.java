@@ -109,9 +109,7 @@ public final class Polygon implements Area {
             throw new IllegalArgumentException(
                     "a polygon has at least 3 and at most " + MAX_VERTICES + " vertices, not " + vertices);
         }
-        List<List<List<Position>>> parts = given.stream()
-                .map(rings -> rings.stream().map(FlatMap::followed).toList())
-                .toList();
+        List<List<List<Position>>> parts = withAddedVertices(given);
         if (parts.stream().mapToInt(rings -> rings.size() - 1).sum() > Rings.MAX_HOLES) {
             throw new IllegalArgumentException("a polygon has at most " + Rings.MAX_HOLES + " holes");
         }
@@ -166,6 +164,13 @@ public final class Polygon implements Area {
                 .flatMap(List::stream)
                 .mapToLong(FlatMap::addedVertices)
                 .sum();
+    }
+
+    /** The same ground, with edges that are all great circles. Throws as the constructor does. */
+    public static List<List<List<Position>>> withAddedVertices(List<List<List<Position>>> parts) {
+        return parts.stream()
+                .map(rings -> rings.stream().map(FlatMap::followed).toList())
+                .toList();
     }
 
     /** The reverse of {@link #encoded}. Throws as the constructor does. */

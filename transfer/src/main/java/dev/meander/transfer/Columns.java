@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Columns {
     private static final int MAX_QUOTED = 30;
     private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]");
+    /** How programs write a cell without a geometry. */
+    private static final Pattern MISSING = Pattern.compile("(?i)\\s*+(?:null|none|nan?|n/a|<na>|\\\\N|-)?\\s*+");
+
     private static final CharMatcher LETTERS_AND_DIGITS =
             CharMatcher.forPredicate(Character::isLetterOrDigit).precomputed();
 
@@ -74,30 +77,72 @@ final class Columns {
     private final Map<Field, Place> positions = new EnumMap<>(Field.class);
     private final Map<String, List<Place>> places = new HashMap<>();
 
-    /** Beside columns for both coordinates: one that may hold a polygon. */
-    private final @Nullable Place outlines;
+    /** Whether it has the columns of an export, beside which any others are fields. */
+    final boolean isExport;
+
+    /** The names, but blank for the columns of an export that options make fields of. Those mean nothing else, whatever their names. */
+    private final List<String> roles;
+
+    /** Beside columns for both coordinates: those that may hold a polygon. */
+    private final List<Place> geometries;
+
+    /** Beside a position in one cell: the latitude and the longitude for a row where that is empty, or none. */
+    private final List<Place> spare;
+
+    /** Whether its coordinates are merely named {@code x} and {@code y}, as much else is. */
+    final boolean yieldsToGeometry;
 
     /** Further columns with an id's name, such as {@code @id} beside {@code id}. They must agree with the first. */
     private List<Place> otherIds = List.of();
 
-    /** @throws BadFileException if the id or the position has no column, or a field other than the id has two */
-    Columns(List<String> names, Map<Field, String> chosen) {
-        this(names, chosen, List.of(Field.values()));
-    }
-
     /** Looks only for these fields. */
     Columns(List<String> names, Map<Field, String> chosen, List<Field> fields) {
+        this(names, chosen, fields, null, List.of());
+    }
+
+    /**
+     * @param geometry the column that the file declares to be its geometry, which is the position unless an option chooses that
+     * @param fieldColumns those that options make fields of
+     * @throws BadFileException if the id or the position has no column, or a field other than the id has two
+     */
+    Columns(
+            List<String> names,
+            Map<Field, String> options,
+            List<Field> fields,
+            @Nullable String geometry,
+            List<String> fieldColumns) {
         this.names = List.copyOf(names);
-        boolean oneCell = fields.contains(Field.POSITION) && hasOneCellPosition(names, chosen);
+        isExport = names.containsAll(List.of("layer", "id", "fields"))
+                && (names.contains("value") || names.contains("value_base64"));
+        roles = new ArrayList<>(names);
+        fieldColumns.stream()
+                .flatMap(wanted -> find(wanted, names).stream())
+                .filter(place ->
+                        isExport && place.path.isEmpty() && !OwnColumns.RESERVED.contains(names.get(place.column)))
+                .forEach(place -> roles.set(place.column, ""));
+        Map<Field, String> chosen = new EnumMap<>(Field.class);
+        chosen.putAll(options);
+        if (geometry != null && !chosen.containsKey(Field.LAT) && !chosen.containsKey(Field.LON)) {
+            chosen.putIfAbsent(Field.POSITION, geometry);
+        }
+        boolean oneCell = fields.contains(Field.POSITION) && hasOneCellPosition(roles, chosen);
         for (Field field : fields) {
             if (oneCell ? field != Field.LAT && field != Field.LON : field != Field.POSITION) {
                 place(field, chosen);
             }
         }
-        List<Place> others = oneCell || !fields.contains(Field.POSITION) || chosen.containsKey(Field.POSITION)
+        geometries = oneCell || !fields.contains(Field.POSITION) || chosen.containsKey(Field.POSITION)
                 ? List.of()
-                : matching(names, name -> Field.OUTLINE_NAMES.contains(plain(name)));
-        outlines = others.size() == 1 ? others.getFirst() : null;
+                : matching(
+                        roles,
+                        name -> geometry == null ? Field.OUTLINE_NAMES.contains(plain(name)) : name.equals(geometry));
+        List<Place> lat = spare(Field.LAT);
+        List<Place> lon = spare(Field.LON);
+        spare = oneCell && lat.size() == 1 && lon.size() == 1 ? List.of(lat.getFirst(), lon.getFirst()) : List.of();
+        yieldsToGeometry = !oneCell
+                && Stream.of(Field.LAT, Field.LON)
+                        .allMatch(field ->
+                                !chosen.containsKey(field) && plain(name(field)).length() == 1);
         rest = IntStream.range(0, names.size())
                 .filter(column ->
                         !positions.containsValue(new Place(column, "")) && !otherIds.contains(new Place(column, "")))
@@ -108,8 +153,15 @@ final class Columns {
         }
     }
 
+    private List<Place> spare(Field field) {
+        return matching(
+                roles,
+                name -> field.names.contains(plain(name))
+                        && Heading.doubt(field, name).isEmpty());
+    }
+
     private void place(Field field, Map<Field, String> chosen) {
-        List<Place> found = find(field, names, chosen);
+        List<Place> found = find(field, chosen.containsKey(field) ? names : roles, chosen);
         if (found.size() > 1 && field != Field.ID) {
             throw new BadFileException(ambiguity(field, found.getFirst(), found.get(1)));
         }
@@ -265,6 +317,9 @@ final class Columns {
 
     /** Throws if it is in one cell, which cannot be read. */
     Position position(List<String> cells) {
+        if (isFromSpare(cells)) {
+            return new Position(spare.getFirst().text(cells), spare.getLast().text(cells));
+        }
         return has(Field.POSITION)
                 ? Position.of(
                         requireNonNull(positions.get(Field.POSITION)).name(names),
@@ -272,19 +327,96 @@ final class Columns {
                 : new Position(get(Field.LAT, cells), get(Field.LON, cells));
     }
 
-    /** The polygon that a row has beside its coordinates, if any. Throws if it cannot be read. */
-    @Nullable
-    Outline outlineBeside(List<String> cells) {
-        JsonValue cell = outlines == null ? null : outlines.value(cells);
-        return outlines == null || cell == null ? null : Outline.of(outlines.name(names), cell);
+    /** Whether the row's cell for a position is empty, and it has coordinates instead. */
+    boolean isFromSpare(List<String> cells) {
+        return !spare.isEmpty()
+                && isMissing(value(Field.POSITION, cells))
+                && !spare.getFirst().text(cells).isBlank();
     }
 
-    /** Whether the row makes nothing of this column, which is among the {@link #rest}. */
-    boolean leavesOut(int column, List<String> cells, boolean isShape) {
-        if (outlines != null && outlines.column == column) {
-            return !isShape && !outlines.text(cells).isEmpty();
+    private static boolean isMissing(@Nullable JsonValue cell) {
+        return cell == null || (cell.isScalar() && MISSING.matcher(cell.text()).matches());
+    }
+
+    /**
+     * The geometry that a row has beside its coordinates. Null if it has none, or only a point that cannot be used.
+     *
+     * @throws IllegalArgumentException if it has one that is neither a point nor a polygon, or two polygons
+     */
+    @Nullable
+    Position geometryBeside(List<String> cells) {
+        Position found = null;
+        Place from = null;
+        for (Place place : geometries) {
+            Position read = geometryIn(place, cells);
+            if (read == null || (found != null && read.outline() == null)) {
+                continue;
+            } else if (from != null
+                    && found != null
+                    && found.outline() != null
+                    && !found.outline().equals(read.outline())) {
+                throw new IllegalArgumentException(ambiguity(Field.POSITION, from, place));
+            }
+            found = read;
+            from = place;
         }
-        return !(isShape
+        return found;
+    }
+
+    private @Nullable Position geometryIn(Place place, List<String> cells) {
+        JsonValue cell = place.value(cells);
+        if (cell == null || isMissing(cell) || (!yieldsToGeometry && Position.isPoint(cell))) {
+            return null;
+        }
+        try {
+            Position read = Position.of(place.name(names), cell);
+            boolean usable = read.outline() != null
+                    || (Math.abs(Coordinate.parse(Field.LAT, read.lat())) <= 90
+                            && Math.abs(Coordinate.parse(Field.LON, read.lon())) <= 180);
+            return usable ? read : null;
+        } catch (IllegalArgumentException e) {
+            if (Position.isPoint(cell) || isPartlyRead(place.column)) {
+                return null;
+            }
+            throw new IllegalArgumentException(
+                    e.getMessage() + ". " + Field.POSITION.flag() + " '' leaves out " + quote(place.name(names)), e);
+        }
+    }
+
+    /** Whether the column may hold the row's geometry, beside its coordinates. */
+    boolean isGeometry(int column) {
+        return geometries.contains(new Place(column, ""));
+    }
+
+    /** Whether it is a field of an export, which says nothing about the position. */
+    boolean isOnlyAField(int column) {
+        return roles.get(column).isEmpty() && !names.get(column).isEmpty();
+    }
+
+    /** Whether any column that may hold a geometry beside its coordinates is filled. */
+    boolean hasGeometryBeside(List<String> cells) {
+        return geometries.stream().anyMatch(place -> !isMissing(place.value(cells)));
+    }
+
+    boolean mayHaveGeometryBeside() {
+        return !geometries.isEmpty();
+    }
+
+    /**
+     * Whether the row makes nothing of this column, which is among the {@link #rest}.
+     *
+     * @param usesGeometry whether it has made its outline or its position of a geometry
+     */
+    boolean leavesOut(int column, List<String> cells, boolean usesGeometry) {
+        Place place = new Place(column, "");
+        if (isGeometry(column)) {
+            return !isMissing(place.value(cells))
+                    && (!usesGeometry
+                            || (geometries.size() > 1 && Position.isPoint(requireNonNull(place.value(cells)))));
+        } else if (isFromSpare(cells)) {
+            return !spare.contains(place);
+        }
+        return !(usesGeometry
                 && positionBeside(cells) != null
                 && List.of("lat", "lon").contains(names.get(column)));
     }
@@ -374,7 +506,7 @@ final class Columns {
         return found.isEmpty() ? matching(names, name -> field.lesserNames.contains(plain(name))) : found;
     }
 
-    private static List<Place> find(String wanted, List<String> names) {
+    static List<Place> find(String wanted, List<String> names) {
         Integer number = Ints.tryParse(wanted);
         if (wanted.isEmpty()) {
             return List.of();

@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import dev.meander.geo.CoordinateSystems;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -7,15 +8,16 @@ import java.util.regex.Pattern;
 
 /** How files name a coordinate reference system other than WGS 84 degrees. */
 final class Crs {
-    private static final String CONVERT = "convert the file first, as with ogr2ogr -t_srs EPSG:4326";
-    static final String FOREIGN = " names a system of coordinates other than WGS 84 degrees; " + CONVERT;
+    static final String FOREIGN = CoordinateSystems.FOREIGN;
     static final String OVERRIDE = ", or give --assume-wgs84 to take its numbers as they are";
 
-    private static final Pattern WGS_84 = Pattern.compile(
-            "(?i)^\\W*(?:unknown|not recorded|n/?a|null|none|decimal[ _]degrees|grados decimales)?$|^(?!.*(?:utm|mercator)).*(?:(?:wgs|crs|geodetic system)[\\W_]?(?:19)?84|\\b4326\\b|\\b4979\\b)");
+    /** How a cell says that it names no system. */
+    private static final Pattern NONE =
+            Pattern.compile("(?i)\\W*(?:unknown|not recorded|n/?a|null|none|decimal[ _]degrees|grados decimales)?");
 
-    private static final String SYSTEMS = "(?:epsg\\W++(?:0/)?+(?!4326|4979)\\d{4,6}|nad[ _-]?(?:19)?(?:27|83)"
-            + "|(?:ed|osgb|etrs|p?sad|agd|gda|nzgd)[ _-]?(?:19)?(?:50|36|89|56|69|66|49|94|2020)|pulkovo[ _-]?(?:19)?42|gcj[ _-]?02|bd[ _-]?09(?:ll)?|dhdn|radians)";
+    private static final String SYSTEMS =
+            "(?:epsg\\W++(?:0/)?+(?!4326|4979|9518|9705|9707)\\d{4,6}|nad[ _-]?(?:19)?(?:27|83)"
+                    + "|(?:ed|osgb|etrs|p?sad|agd|gda|nzgd)[ _-]?(?:19)?(?:50|36|89|56|69|66|49|94|2020)|pulkovo[ _-]?(?:19)?42|gcj[ _-]?02|bd[ _-]?09(?:ll)?|dhdn|radians)";
     private static final Pattern SYSTEM = Pattern.compile("(?i)(?:(?:urn|https?):\\S*)?" + SYSTEMS + "(?:[ /].*)?");
     private static final Pattern MENTION = Pattern.compile("(?i)(?<![a-z])(?:" + SYSTEMS
             + "|degrees (?:west|south)|(?:west|south) positive|positive (?:west|south))(?![a-z\\d])");
@@ -38,6 +40,9 @@ final class Crs {
     /** By a text's first two characters, whether a system's name may start so. That spares most cells the pattern. */
     private final Map<Integer, Boolean> starts = new HashMap<>();
 
+    /** Most files say the same in every row. */
+    private String lastHarmless = "";
+
     /** Whether a cell or a member names another system: by a well-known name, or as any value under a name for one. */
     boolean isForeign(String name, JsonValue value) {
         if (names.size() == MAX_NAMES) {
@@ -52,13 +57,22 @@ final class Crs {
             default -> true;
         };
         if (forSystems) {
-            return !WGS_84.matcher(value.text()).find();
+            return !value.text().equals(lastHarmless) && !isHarmless(value);
         }
         String text = value.isScalar() ? value.text() : "";
         return text.length() > 3
                 && text.length() <= MAX_NAME_CHARS
                 && mayStartASystem(text.strip())
                 && SYSTEM.matcher(text.strip()).matches();
+    }
+
+    private boolean isHarmless(JsonValue value) {
+        JsonValue parsed = value.parsed();
+        boolean harmless = NONE.matcher(value.text()).matches()
+                || CoordinateSystems.isWgs84(
+                        parsed.isObject() ? JsonValue.JSON.readValue(parsed.json(), Object.class) : value.text());
+        lastHarmless = harmless ? value.text() : lastHarmless;
+        return harmless;
     }
 
     @SuppressWarnings("JdkObsolete") // Only hitEnd tells that more text could match.

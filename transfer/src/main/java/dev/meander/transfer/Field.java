@@ -33,7 +33,8 @@ public enum Field {
     TTL(List.of("ttls"), List.of());
 
     /** Of a column that makes a shape of a row which has both coordinates too. */
-    static final ImmutableList<String> OUTLINE_NAMES = ImmutableList.of("geometry", "geom", "thegeom", "wkt");
+    static final ImmutableList<String> OUTLINE_NAMES =
+            ImmutableList.of("geometry", "geom", "thegeom", "wkt", "wkbgeometry", "geog");
 
     final ImmutableList<String> names;
 

@@ -5,11 +5,12 @@ import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.FieldValues;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,12 +22,6 @@ final class FieldColumns {
     private static final CharMatcher OF_NAMES = CharMatcher.forPredicate(
                     c -> c == '_' || (c < 128 && Character.isLetterOrDigit(c)))
             .precomputed();
-
-    /** A cell that is no number, though it reads as one: a telephone number, or a code such as 12E3. */
-    private static final Pattern CODE = Pattern.compile("\\+.*|\\d++[eE]\\d++");
-
-    /** As spreadsheets and R write them too, and as Python does. */
-    private static final Set<String> BOOLEANS = Set.of("true", "false", "TRUE", "FALSE", "True", "False");
 
     /** @param name empty to go by the column's */
     record Wanted(String option, String name, String column, boolean asText) {
@@ -53,6 +48,20 @@ final class FieldColumns {
                 .toList();
     }
 
+    /** Of an option, without any {@code NAME=}. */
+    static String columnOf(String option) {
+        Matcher renamed = RENAMED.matcher(option);
+        return renamed.matches() ? renamed.group(2) : option;
+    }
+
+    static List<String> renamed(List<String> options, UnaryOperator<String> column) {
+        return options.stream()
+                .map(option ->
+                        option.substring(0, option.length() - columnOf(option).length())
+                                + column.apply(columnOf(option)))
+                .toList();
+    }
+
     List<Wanted> wanted() {
         return wanted;
     }
@@ -68,8 +77,12 @@ final class FieldColumns {
         return false;
     }
 
-    /** @param table null for JSON */
-    Map<String, Object> of(Columns columns, List<String> cells, @Nullable TableNumbers table) {
+    /**
+     * @param table null for JSON
+     * @param unguarded takes an export's escapes off a table's cell
+     */
+    Map<String, Object> of(
+            Columns columns, List<String> cells, @Nullable TableNumbers table, UnaryOperator<String> unguarded) {
         JsonValue object = columns.value(Field.FIELDS, cells);
         boolean none = object == null || (object.isScalar() && object.text().isBlank());
         if (none && wanted.isEmpty()) {
@@ -85,6 +98,7 @@ final class FieldColumns {
             parsed.children().forEach(member -> put(fields, member.name, ofJson(member.name, member, false)));
         }
         Map<String, Object> added = new TreeMap<>();
+        List<String> repeated = new ArrayList<>();
         for (Wanted field : wanted) {
             Columns.Place place = columns.place(field.column);
             JsonValue value = place == null ? null : place.value(cells);
@@ -97,15 +111,25 @@ final class FieldColumns {
                             + Overrides.option(field.flag(), "other=" + field.column));
                 }
                 boolean typed = table == null || !place.path().isEmpty();
-                Object made = table == null || typed
-                        ? ofJson(name, value, field.asText)
-                        : ofCell(field, value.text(), table, place.column());
+                Object made;
+                if (table == null || typed) {
+                    made = ofJson(name, value, field.asText);
+                } else {
+                    String cell = unguarded.apply(value.text());
+                    // An export repeats among the fields each text that its cell alone would make something else.
+                    boolean isText = columns.isExport && cell.equals(fields.get(columns.names.get(place.column())));
+                    made = isText ? cell : ofCell(field, cell, table, place.column());
+                    if (columns.isOnlyAField(place.column())) {
+                        repeated.add(columns.names.get(place.column()));
+                    }
+                }
                 if (made != null && !field.asText) {
                     types.see(field.option, made, typed);
                 }
                 put(added, name, made);
             }
         }
+        repeated.forEach(fields::remove);
         fields.putAll(added);
         return fields;
     }
@@ -135,29 +159,19 @@ final class FieldColumns {
         return value.isNull() ? null : value.isBoolean() ? (Object) Boolean.valueOf(value.text()) : value.text();
     }
 
-    /** A cell stays a text, exactly as written, unless a number keeps all that it says. */
+    /** As {@link TextValues#of}, with the table's way to write numbers. */
     private @Nullable Object ofCell(Wanted field, String cell, TableNumbers table, int column) {
         if (cell.isEmpty() || field.asText) {
             return cell.isEmpty() ? null : cell;
         }
         String plain = table.plain(column, cell);
         if (plain == null) {
-            String word = CharMatcher.whitespace().trimFrom(cell);
-            return BOOLEANS.contains(word) ? (Object) Boolean.valueOf(word) : cell;
+            return TextValues.of(cell) instanceof Boolean flag ? (Object) flag : cell;
         }
-        Object value = exactOr(cell, plain);
+        Object value = TextValues.numberOr(cell, plain);
         if (value instanceof Number && TableNumbers.hadThousands(cell, plain)) {
             types.seeThousands(field.option, cell, value);
         }
         return value;
-    }
-
-    private static Object exactOr(String cell, String plain) {
-        try {
-            Object value = CODE.matcher(plain).matches() ? cell : FieldValues.guess(plain);
-            return value instanceof Number && FieldValues.keepsAllDigits(plain) ? value : cell;
-        } catch (IllegalArgumentException tooManyDigits) {
-            return cell;
-        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.apache.parquet.schema.LogicalTypeAnnotation.stringType;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
@@ -9,11 +10,15 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 import com.google.common.base.Utf8;
 import com.google.common.io.CountingOutputStream;
 import dev.meander.client.Item;
+import dev.meander.geo.Geometry;
+import dev.meander.geo.Polygon;
+import dev.meander.geo.Position;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -29,31 +34,39 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.io.ByteOrderValues;
 import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKBReader;
 import org.locationtech.jts.io.WKBWriter;
-import org.locationtech.jts.io.WKTReader;
 
 /** Writes GeoParquet 1.1. */
 final class GeoParquetWriter implements ItemWriter {
     /** In the file's metadata: the columns that are fields, as a JSON list. */
     static final String FIELD_COLUMNS = "meander.fields";
 
+    /** The column with the well-known text of each shape that {@code geometry} does not have as it was given. No field has such a name. */
+    static final String AS_GIVEN = "geometry as given";
+
     private static final String GEO = """
-            {"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":[]}}}""";
+            {"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":[]%s}}}""";
 
     /** What is held in memory, and what a reader can skip or hand to a thread. */
     private static final long ROW_GROUP_BYTES = 16 << 20;
 
+    private static final GeometryFactory GEOMETRIES = new GeometryFactory();
+
     private final OwnColumns columns;
     private final MessageType schema;
     private final ParquetWriter<Group> file;
-    private final GeometryFactory geometries = new GeometryFactory();
+
     private final WKBWriter wkb = new WKBWriter(2, ByteOrderValues.LITTLE_ENDIAN);
 
-    GeoParquetWriter(OutputStream out, OwnColumns columns) {
+    GeoParquetWriter(OutputStream out, OwnColumns columns, boolean hasShapes) {
         this.columns = columns;
         Types.MessageTypeBuilder fields = Types.buildMessage();
         fields.addFields(text("layer"), text("id"));
@@ -61,17 +74,19 @@ final class GeoParquetWriter implements ItemWriter {
         fields.addFields(text("value"), text("value_base64"));
         columns.types().forEach((name, type) -> fields.addField(column(name, type)));
         fields.addField(text("fields"));
-        schema = fields.optional(DOUBLE)
-                .named("ttl_s")
-                .required(BINARY)
-                .named("geometry")
-                .named("items");
+        fields.optional(DOUBLE).named("ttl_s").required(BINARY).named("geometry");
+        if (columns.hasRedrawnShapes()) {
+            fields.addField(text(AS_GIVEN));
+        }
+        schema = fields.named("items");
+        // Points have no edges, and some readers warn of spherical ones.
+        String geo = GEO.formatted(hasShapes ? ",\"edges\":\"spherical\"" : "");
         String own = JsonValue.JSON.writeValueAsString(columns.types().keySet());
         try {
             file = ExampleParquetWriter.builder(new Sink(out))
                     .withConf(new PlainParquetConfiguration())
                     .withType(schema)
-                    .withExtraMetaData(Map.of("geo", GEO, FIELD_COLUMNS, own))
+                    .withExtraMetaData(Map.of("geo", geo, FIELD_COLUMNS, own))
                     .withCompressionCodec(CompressionCodecName.ZSTD)
                     .withRowGroupSize(ROW_GROUP_BYTES)
                     .withMinRowCountForPageSizeCheck(1)
@@ -102,17 +117,60 @@ final class GeoParquetWriter implements ItemWriter {
         if (item.timeLeft() != null) {
             row.add("ttl_s", item.timeLeft().toMillis() / 1000.0);
         }
+        Geometry shape = item.geometry();
+        if (shape != null && columns.hasRedrawnShapes() && redraws(shape)) {
+            row.add(AS_GIVEN, shape.toWkt());
+        }
+        org.locationtech.jts.geom.Geometry drawn = shape == null ? null : drawn(shape.parts(), shape.isMultiPolygon());
+        byte[] geometry =
+                wkb.write(drawn == null ? GEOMETRIES.createPoint(new Coordinate(item.lon(), item.lat())) : drawn);
         try {
-            byte[] geometry = wkb.write(
-                    item.geometry() == null
-                            ? geometries.createPoint(new Coordinate(item.lon(), item.lat()))
-                            : new WKTReader().read(item.geometry().toWkt()));
             file.write(row.append("geometry", Binary.fromConstantByteArray(geometry)));
-        } catch (ParseException e) {
-            throw new IllegalStateException(e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Whether the shape has an edge that follows a flat map's line, or rings that well-known binary cannot hold. */
+    static boolean redraws(Geometry shape) {
+        List<List<List<Position>>> parts = shape.parts();
+        return drawn(parts, shape.isMultiPolygon()) == null || Polygon.addedVertices(parts) > 0;
+    }
+
+    /** Whether an export writes these bytes beside that text in {@link #AS_GIVEN}, so that nobody has edited them. */
+    static boolean isDrawingOf(String given, byte[] geometry) {
+        try {
+            Outline outline = Outline.of(WellKnown.read(AS_GIVEN, given));
+            org.locationtech.jts.geom.Geometry drawn = drawn(outline.parts(), outline.multiple());
+            return drawn == null || drawn.equalsExact(new WKBReader().read(geometry));
+        } catch (IllegalArgumentException | ParseException noPolygon) {
+            // The import then reports the row.
+            return true;
+        }
+    }
+
+    /** With all the vertices that make its edges great circles. Null if these are no rings, which servers of 0.7.0 did not refuse. */
+    private static org.locationtech.jts.geom.@Nullable Geometry drawn(
+            List<List<List<Position>>> parts, boolean multiple) {
+        try {
+            checkArgument(Polygon.vertices(parts) <= Polygon.MAX_VERTICES, "too many vertices");
+            org.locationtech.jts.geom.Polygon[] polygons = Polygon.withAddedVertices(parts).stream()
+                    .map(rings -> GEOMETRIES.createPolygon(
+                            ring(rings.isEmpty() ? List.of() : rings.getFirst()),
+                            rings.stream().skip(1).map(GeoParquetWriter::ring).toArray(LinearRing[]::new)))
+                    .toArray(org.locationtech.jts.geom.Polygon[]::new);
+            return multiple ? GEOMETRIES.createMultiPolygon(polygons) : polygons[0];
+        } catch (IllegalArgumentException noRings) {
+            return null;
+        }
+    }
+
+    private static LinearRing ring(List<Position> vertices) {
+        CoordinateList ring = new CoordinateList();
+        vertices.forEach(vertex -> ring.add(new Coordinate(vertex.lon(), vertex.lat()), true));
+        ring.closeRing();
+        checkArgument(ring.size() >= 4, "a ring has at least 4 positions");
+        return GEOMETRIES.createLinearRing(ring.toCoordinateArray());
     }
 
     /** A part of a Parquet file is of no use. */

@@ -21,19 +21,19 @@ final class Guard {
 
     /**
      * Two kinds of text are encoded too. A spreadsheet drops a NUL, and runs a formula that stood behind it. A reader
-     * could take a TSV cell that has both tabs and lines for several rows.
+     * could take a TSV row whose cells have both tabs and lines for several rows.
+     *
+     * @param amidTabs whether it is for TSV, and any cell of its row has a tab
      */
-    static String add(String text, char separator) {
-        boolean likeRows =
-                separator == '\t' && text.indexOf('\t') >= 0 && (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0);
-        if (likeRows || text.indexOf(0) >= 0) {
+    static String add(String text, boolean amidTabs) {
+        if ((amidTabs && (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0)) || text.indexOf(0) >= 0) {
             return encode(text.getBytes(UTF_8));
         }
         return isRisky(text) ? "'" + text : text;
     }
 
-    static String add(byte[] value, char separator) {
-        return Utf8.isWellFormed(value) ? add(new String(value, UTF_8), separator) : encode(value);
+    static String add(byte[] value, boolean amidTabs) {
+        return Utf8.isWellFormed(value) ? add(new String(value, UTF_8), amidTabs) : encode(value);
     }
 
     /** Whether a spreadsheet that splits at some other separator too would find a formula in the unquoted cell. */

@@ -118,8 +118,9 @@ final class ItemFinder implements JsonReader.Items {
 
     private void readItemOrWrapper(JsonValue value) {
         JsonRecord record = new JsonRecord(value);
-        boolean row = value.isWhole()
-                && (items.isKnownShape(record) || record.values.stream().allMatch(JsonValue::isScalar));
+        boolean row = rows.geometry != null
+                || (value.isWhole()
+                        && (items.isKnownShape(record) || record.values.stream().allMatch(JsonValue::isScalar)));
         // A position alone is not enough, since a reply may repeat the one that it was asked about.
         if (!row && !record.isFeature && !(likeness.hasId(record) && likeness.hasPosition(record))) {
             long before = lists;
@@ -271,6 +272,7 @@ final class ItemFinder implements JsonReader.Items {
         JsonRecord start = new JsonRecord(array);
         boolean[] ofItems = {
             LISTS.contains(path)
+                    || (array.isWhole() && array.children().isEmpty() && GbfsZones.isFeed(path))
                     || taken.contains(path)
                     || (!Likeness.BOUNDS.contains(Columns.plain(array.name))
                             && array.children().stream().anyMatch(this::isItem))

@@ -52,8 +52,9 @@ public final class ItemReader {
      */
     public static long read(String name, InputStream bytes, ReadOptions options, Report report, Consumer<Row> sink)
             throws IOException {
-        Rows rows = new Rows(options, report, sink);
-        read(name, bytes, report, rows);
+        Rows.Opener opener = new Rows.Opener(report, sink);
+        read(name, bytes, options, report, opener);
+        Rows rows = opener.opened();
         rows.finish();
         return rows.bad();
     }
@@ -64,37 +65,40 @@ public final class ItemReader {
      * @throws BadFileException only if one is in no row. Other faults are left for the import to report.
      */
     public static void requireNamedColumns(String name, InputStream bytes, ReadOptions options) {
-        Rows rows = new Rows(options, Report.NOBODY, _ -> {});
+        Rows.Opener rows = new Rows.Opener(Report.NOBODY, _ -> {});
         try {
             read(
                     name,
                     new ProxyInputStream(bytes) {
                         @Override
                         protected void beforeRead(int count) throws IOException {
-                            if (!rows.named.isWaiting()) {
+                            if (rows.isOpen() && !rows.opened().named.isWaiting()) {
                                 throw new IOException("all have been met");
                             }
                         }
                     },
+                    options,
                     Report.NOBODY,
                     rows);
         } catch (BadFileException | IOException stopped) {
             return;
         }
-        rows.requireNamedColumns();
+        rows.opened().requireNamedColumns();
     }
 
-    private static void read(String name, InputStream bytes, Report report, Rows rows) throws IOException {
-        ReadOptions options = rows.options;
+    private static void read(String name, InputStream bytes, ReadOptions options, Report report, Rows.Opener rows)
+            throws IOException {
         BufferedInputStream unpacked = new BufferedInputStream(Format.isCompressed(name) ? gunzip(bytes) : bytes);
         try {
             if (isParquet(unpacked)) {
-                ParquetReader.read(name, unpacked, rows);
+                ParquetReader.read(name, unpacked, options, rows);
             } else {
-                readText(name, decode(unpacked, options.encoding()), report, rows);
+                readText(name, decode(unpacked, options.encoding()), report, rows.open(options, null));
             }
         } catch (BadFileException | IOException e) {
-            rows.release();
+            if (rows.isOpen()) {
+                rows.opened().release();
+            }
             throw e;
         }
     }

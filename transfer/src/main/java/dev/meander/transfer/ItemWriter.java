@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
@@ -60,7 +61,7 @@ public interface ItemWriter {
             case GEOJSON -> features(out, own, continued);
             case JSONL -> lines(out, (json, item) -> writeObject(json, item, own));
             case GEOJSONL -> lines(out, (json, item) -> writeFeature(json, item, own));
-            case PARQUET -> new GeoParquetWriter(out, own);
+            case PARQUET -> new GeoParquetWriter(out, own, width == Width.SHAPES);
         };
     }
 
@@ -88,19 +89,29 @@ public interface ItemWriter {
                             new IOException(
                                     "the first item with fields, a time to live or a geometry was written during the export; run it again"));
                 }
+                Map<String, Object> rest = own.restInTable(item);
+                Map<String, Object> fields = own.own(item);
+                boolean amidTabs = separator == '\t'
+                        && (item.layer().indexOf('\t') >= 0
+                                || item.id().indexOf('\t') >= 0
+                                || Bytes.contains(item.value(), (byte) '\t')
+                                || fields.values().stream()
+                                        .anyMatch(field -> field instanceof String text && text.indexOf('\t') >= 0));
                 List<String> cells = List.of(
-                        Guard.add(item.layer(), separator),
-                        Guard.add(item.id(), separator),
+                        Guard.add(item.layer(), amidTabs),
+                        Guard.add(item.id(), amidTabs),
                         NumberOutput.toString(item.lat(), true),
                         NumberOutput.toString(item.lon(), true),
-                        Guard.add(item.value(), separator),
-                        own.rest(item).isEmpty() ? "" : JsonValue.JSON.writeValueAsString(own.rest(item)),
+                        Guard.add(item.value(), amidTabs),
+                        rest.isEmpty() ? "" : JsonValue.JSON.writeValueAsString(rest),
                         item.timeLeft() == null ? "" : seconds(item.timeLeft()).toPlainString(),
                         item.geometry() == null ? "" : item.geometry().toWkt());
-                Map<String, Object> fields = own.own(item);
+
                 Iterable<String> more = Iterables.transform(
                         own.types().keySet(),
-                        name -> Guard.add(fields.getOrDefault(name, "").toString(), separator));
+                        name -> fields.get(name) instanceof String text
+                                ? Guard.add(text, amidTabs)
+                                : fields.getOrDefault(name, "").toString());
                 csv.writeRecord(Iterables.concat(cells.subList(0, width.columns), more));
             }
 
@@ -195,9 +206,8 @@ public interface ItemWriter {
         }
         if (!item.fields().isEmpty()) {
             own.own(item).forEach(json::writePOJOProperty);
-            if (!own.rest(item).isEmpty()) {
-                json.writePOJOProperty("fields", own.rest(item));
-            }
+            // Even as null, it tells an import that the members before it are fields and nothing else.
+            json.writePOJOProperty("fields", own.rest(item).isEmpty() ? null : own.rest(item));
         }
         if (item.timeLeft() != null) {
             json.writeNumberProperty("ttl_s", seconds(item.timeLeft()));

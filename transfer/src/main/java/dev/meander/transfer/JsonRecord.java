@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import com.google.common.collect.ImmutableList;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A JSON object or array as the cells of a row. An array's columns are named by their numbers. The members of {@code
  * properties} are columns too, and in a GeoJSON feature those with a value win over the feature's own. So are
- * the {@code attributes} of an ArcGIS feature, which is known by the {@code x} of its geometry.
+ * the {@code attributes} of an ArcGIS feature, which is known by its geometry.
  */
 final class JsonRecord extends AbstractList<String> {
     static final int MAX_MEMBERS = 1000;
@@ -16,13 +17,17 @@ final class JsonRecord extends AbstractList<String> {
     static final String PROPERTIES = "properties";
     static final String ATTRIBUTES = "attributes";
 
+    /** What an ArcGIS geometry has in place of {@code x} and {@code y}. */
+    static final ImmutableList<String> ARCGIS_LISTS =
+            ImmutableList.of("rings", "points", "paths", "curveRings", "curvePaths");
+
     final List<String> names = new ArrayList<>();
     final List<JsonValue> values = new ArrayList<>();
 
     /** The names of its own members that have given way to a property with another value. */
     final List<String> replaced = new ArrayList<>(0);
 
-    /** Whether it has a geometry, which may be null. */
+    /** Whether it has a geometry that is an object, or is a feature whose geometry is null. */
     final boolean hasGeometry;
 
     final boolean isFeature;
@@ -46,13 +51,24 @@ final class JsonRecord extends AbstractList<String> {
         boolean feature = false;
         boolean arcGis = false;
         boolean hasProperties = false;
+        boolean hasAttributes = false;
+        boolean hasFields = false;
+        boolean unlocated = false;
         for (JsonValue member : members) {
-            geometry |= member.name.equals(GEOMETRY) && (member.isObject() || member.isNull());
+            geometry |= member.name.equals(GEOMETRY) && member.isObject();
+            unlocated |= member.name.equals(GEOMETRY) && member.isNull();
             feature |= member.name.equals("type") && member.text().equals("Feature");
-            arcGis |= member.name.equals(GEOMETRY) && member.isObject() && member.get("x") != null;
-            hasProperties |= member.name.equals(PROPERTIES);
+            arcGis |= member.name.equals(GEOMETRY)
+                    && member.isObject()
+                    && (member.get("x") != null || ARCGIS_LISTS.stream().anyMatch(kind -> member.get(kind) != null));
+            hasAttributes |= member.name.equals(ATTRIBUTES) && member.isObject();
+            hasFields |= member.name.equals("fields");
+            hasProperties |= member.name.equals(PROPERTIES) && (!member.isScalar() || member.isNull());
         }
-        if (arcGis && !hasProperties) {
+        geometry |= unlocated && (feature || hasProperties || hasAttributes);
+        // In a line of an export, these are the names of fields.
+        boolean hasTypeAndBox = geometry && (hasProperties || !hasFields);
+        if ((arcGis || (unlocated && hasAttributes)) && !hasProperties) {
             propertiesName = ATTRIBUTES;
         }
         hasGeometry = geometry;
@@ -61,7 +77,7 @@ final class JsonRecord extends AbstractList<String> {
             if (member.name.equals(propertiesName) && (member.isObject() || member.isNull())) {
                 properties = member.children();
                 propertiesValue = member;
-            } else if (!geometry
+            } else if (!hasTypeAndBox
                     || !((member.name.equals("type") && member.text().equalsIgnoreCase("Feature"))
                             || member.name.equals("bbox"))) {
                 put(numbered ? Integer.toString(names.size() + 1) : member.name, member);

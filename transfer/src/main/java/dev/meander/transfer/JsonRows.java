@@ -1,7 +1,6 @@
 package dev.meander.transfer;
 
 import com.google.common.base.Splitter;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +15,7 @@ final class JsonRows {
     private final Overrides overrides;
     private final ListedIds ids;
     private final GbfsZones zones;
-    private final Map<Field, String> featureColumns = new EnumMap<>(Field.class);
+
     private final Map<List<String>, Columns> plainShapes = new HashMap<>();
     private final Map<List<String>, Columns> featureShapes = new HashMap<>();
 
@@ -26,10 +25,6 @@ final class JsonRows {
         overrides = rows.options.overrides();
         zones = new GbfsZones(rows);
         ids = new ListedIds(!overrides.items().isEmpty());
-        featureColumns.putAll(rows.chosen);
-        if (!rows.chosen.containsKey(Field.LAT) && !rows.chosen.containsKey(Field.LON)) {
-            featureColumns.putIfAbsent(Field.POSITION, JsonRecord.GEOMETRY);
-        }
     }
 
     /** Whether an earlier row had the same columns, with an id and a position among them. */
@@ -71,11 +66,13 @@ final class JsonRows {
 
     /** @param list the same object for all the rows of one list */
     void accept(JsonValue value, JsonRecord given, String path, Object list) {
-        JsonRecord record =
-                GbfsZones.isList(path) && value.isObject() && value.isWhole() ? zones.complete(given) : given;
+        JsonRecord record;
         Columns columns;
         try {
+            record = GbfsZones.isList(path) ? zones.complete(value, given) : given;
             columns = columnsOf(value, record, path);
+        } catch (BadFileException stop) {
+            throw stop;
         } catch (IllegalArgumentException e) {
             value.skipRest();
             rows.reject(value.line, String.valueOf(e.getMessage()));
@@ -104,7 +101,7 @@ final class JsonRows {
         Columns columns = shapes(record).get(record.names);
         if (columns == null) {
             try {
-                columns = new Columns(record.names, record.hasGeometry ? featureColumns : rows.chosen);
+                columns = rows.columns(record.names, record.hasGeometry);
             } catch (BadFileException e) {
                 for (int column = 0; column < record.size(); column++) {
                     refuseInnerItems(record, column, path, false, Double.NaN, Double.NaN);

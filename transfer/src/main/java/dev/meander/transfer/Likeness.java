@@ -132,7 +132,9 @@ final class Likeness {
         } else if (value.isArray()) {
             return value.children().size() >= 2 && isDegrees(value.children().getFirst());
         }
-        return Stream.of("coordinates", "geometries").map(value::get).anyMatch(list -> list != null && list.isArray())
+        return Stream.concat(Stream.of("coordinates", "geometries"), JsonRecord.ARCGIS_LISTS.stream())
+                        .map(value::get)
+                        .anyMatch(list -> list != null && list.isArray())
                 || hasPosition(new JsonRecord(value));
     }
 

@@ -3,50 +3,47 @@ package dev.meander.transfer;
 import dev.meander.client.Geometries;
 import dev.meander.geo.Geometry;
 import dev.meander.geo.Position;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.MultiPolygon;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.io.ParseException;
-import org.locationtech.jts.io.WKBReader;
-import org.locationtech.jts.io.WKTReader;
+import org.locationtech.jts.geom.Polygonal;
 
 /**
- * The rings of a polygon as a file spells them, in GeoJSON or as well-known text or binary. They are not checked yet.
+ * The rings of a polygon as a file spells them, in GeoJSON, in ArcGIS's JSON, or as well-known text or binary. They are not checked yet.
  *
  * @param hasHeights whether a vertex had more than two numbers
  */
 record Outline(List<List<List<Position>>> parts, boolean multiple, boolean hasHeights) {
-    private static final Pattern WKT =
-            Pattern.compile("(?i)(?:SRID=(\\d++);)?((?:MULTI)?POLYGON\\s*+Z?M?\\s*+(?:\\(|EMPTY))");
+    static final String WHAT_ITEMS_ARE = ", and an item is a single point, a Polygon or a MultiPolygon";
+    static final String KEEP_POLYGONS =
+            "; ogr2ogr -makevalid -nlt MULTIPOLYGON keeps only the polygons of a collection, and straightens curves";
 
-    /** A byte order, and then a type that is 3 or 6 plus any thousands, with the flags of PostGIS. */
-    private static final Pattern WKB = Pattern.compile(
-            "(?i)(?:\\\\x)?(01(?:0[36]00|E[BE]03|D[36]07|B[BE]0B)00.0|00.000(?:000[36]|03E[BE]|07D[36]|0BB[BE]))\\p{XDigit}{8}");
-
-    private static final int WGS84 = 4326;
-
-    /** Whether the text begins as a polygon's does. */
-    static boolean isSpelled(String text) {
-        return WKT.matcher(text).lookingAt() || WKB.matcher(text).lookingAt();
-    }
+    private static final List<Position> WHOLE_MAP = List.of(
+            new Position(-90, -180),
+            new Position(-90, 180),
+            new Position(90, 180),
+            new Position(90, -180),
+            new Position(-90, -180));
 
     /**
-     * Null if the cell is not meant as a polygon.
+     * Null if the cell is not meant as a polygon in JSON.
      *
      * @throws IllegalArgumentException if it is, and cannot be read
      */
-    static @Nullable Outline of(String column, JsonValue cell) {
-        if (cell.isScalar() && isSpelled(cell.text().strip())) {
-            return ofText(column, cell.text().strip());
+    static @Nullable Outline of(JsonValue cell) {
+        JsonValue object = cell.isScalar() && cell.text().stripLeading().startsWith("{") ? cell.parsed() : cell;
+        JsonValue ofArcGis = object.get("rings");
+        if (ofArcGis != null) {
+            List<List<List<Position>>> parts = ArcGisRings.parts(
+                    elements(ofArcGis).stream().map(Outline::ring).toList());
+            return new Outline(parts, parts.size() > 1, hasHeights(ofArcGis));
         }
-        JsonValue object = cell.isScalar() && cell.text().contains("olygon") ? cell.parsed() : cell;
         JsonValue type = object.get("type");
         JsonValue rings = object.get("coordinates");
         String kind = type == null ? "" : type.text().toLowerCase(Locale.ROOT);
@@ -59,9 +56,44 @@ record Outline(List<List<List<Position>>> parts, boolean multiple, boolean hasHe
                         .map(part -> elements(part).stream().map(Outline::ring).toList())
                         .toList(),
                 kind.equals("multipolygon"),
-                parts.stream()
-                        .flatMap(part -> part.children().stream())
-                        .anyMatch(ring -> ring.children().getFirst().children().size() > 2));
+                parts.stream().anyMatch(Outline::hasHeights));
+    }
+
+    private static boolean hasHeights(JsonValue rings) {
+        return rings.children().stream()
+                .anyMatch(ring -> ring.children().getFirst().children().size() > 2);
+    }
+
+    boolean hasCounterclockwisePart() {
+        return parts.stream().anyMatch(part -> isCounterclockwise(part.getFirst()));
+    }
+
+    /** With the ground outside its counterclockwise parts in place of those. */
+    Outline turnedOut() {
+        List<List<Position>> around = new ArrayList<>(List.of(WHOLE_MAP));
+        List<List<List<Position>>> turned = new ArrayList<>(List.of(around));
+        for (List<List<Position>> part : parts) {
+            if (isCounterclockwise(part.getFirst())) {
+                around.add(part.getFirst());
+                part.stream().skip(1).forEach(hole -> turned.add(List.of(hole)));
+            } else {
+                turned.add(part);
+            }
+        }
+        return new Outline(turned, true, hasHeights);
+    }
+
+    /** Of a closed ring, whose edges go the short way. */
+    private static boolean isCounterclockwise(List<Position> ring) {
+        double area = 0;
+        for (int i = 1; i < ring.size(); i++) {
+            double east = Math.IEEEremainder(ring.get(i).lon() - ring.get(i - 1).lon(), 360);
+            area -= east
+                    * (ring.get(i).lat()
+                            + ring.get(i - 1).lat()
+                            - 2 * ring.getFirst().lat());
+        }
+        return area > 0;
     }
 
     Position first() {
@@ -102,33 +134,16 @@ record Outline(List<List<List<Position>>> parts, boolean multiple, boolean hasHe
                 Coordinate.parse(Field.LON, numbers.getFirst().text()));
     }
 
-    private static Outline ofText(String column, String text) {
-        Matcher words = WKT.matcher(text);
-        org.locationtech.jts.geom.Geometry read;
-        try {
-            read = words.lookingAt()
-                    ? new WKTReader().read(text.substring(words.start(2)))
-                    : new WKBReader().read(WKBReader.hexToBytes(text.substring(text.startsWith("\\") ? 2 : 0)));
-        } catch (ParseException | IllegalArgumentException e) {
+    /** @throws IllegalArgumentException unless it is a polygon, or several */
+    static Outline of(org.locationtech.jts.geom.Geometry read) {
+        if (!(read instanceof Polygonal) && !read.isEmpty()) {
             throw new IllegalArgumentException(
-                    "the polygon " + Columns.quote(text) + " cannot be read: "
-                            + Columns.quote(String.valueOf(e.getMessage()), 100)
-                            + (text.length() == 32_767 || text.length() == 254
-                                    ? "; a spreadsheet has cut it short"
-                                    : ""),
-                    e);
-        }
-        boolean foreign = words.lookingAt()
-                ? words.group(1) != null && !words.group(1).equals(Integer.toString(WGS84))
-                : read.getSRID() != 0 && read.getSRID() != WGS84;
-        if (foreign) {
-            throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
-        } else if (words.lookingAt() && !text.endsWith(")") && !read.isEmpty()) {
-            throw new IllegalArgumentException("the polygon " + Columns.quote(text) + " has more text after its end");
+                    "the geometry is a " + Columns.quote(read.getGeometryType()) + WHAT_ITEMS_ARE + KEEP_POLYGONS);
         }
         List<List<List<Position>>> parts = IntStream.range(0, read.getNumGeometries())
-                .mapToObj(i -> (Polygon) read.getGeometryN(i))
+                .mapToObj(read::getGeometryN)
                 .filter(part -> !part.isEmpty())
+                .map(Polygon.class::cast)
                 .map(part -> IntStream.rangeClosed(0, part.getNumInteriorRing())
                         .mapToObj(i -> ring(i == 0 ? part.getExteriorRing() : part.getInteriorRingN(i - 1)))
                         .toList())

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
  * @param shortRows whether a row that ends early lacks nothing but its last cells
  * @param decimalMark of a table's fields and times to live: a point, a comma, or empty to go by its cells
  * @param textColumns the columns that each become a field of texts, perhaps as {@code NAME=COLUMN}
+ * @param counterclockwise the side that such a ring means in the zones of GBFS 2: inside, outside, or empty if unknown
  */
 public record Overrides(
         List<String> items,
@@ -30,12 +32,31 @@ public record Overrides(
         boolean westPositive,
         boolean shortRows,
         String decimalMark,
-        List<String> textColumns) {
+        List<String> textColumns,
+        String counterclockwise) {
     public static final Overrides NONE =
-            new Overrides(List.of(), List.of(), false, List.of(), false, false, false, "", List.of());
+            new Overrides(List.of(), List.of(), false, List.of(), false, false, false, "", List.of(), "");
 
     public Overrides {
         checkArgument(List.of("", ".", ",").contains(decimalMark), "--decimal-mark is . or , and not %s", decimalMark);
+        checkArgument(
+                List.of("", "inside", "outside").contains(counterclockwise),
+                "--counterclockwise is inside or outside, and not %s",
+                counterclockwise);
+    }
+
+    Overrides renamed(UnaryOperator<String> column) {
+        return new Overrides(
+                items,
+                skipped,
+                assumeWgs84,
+                sideColumns.stream().map(column).toList(),
+                southPositive,
+                westPositive,
+                shortRows,
+                decimalMark,
+                FieldColumns.renamed(textColumns, column),
+                counterclockwise);
     }
 
     static String join(String path, String name) {

@@ -1,25 +1,29 @@
 package dev.meander.transfer;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import dev.meander.client.Item;
 import dev.meander.protocol.Attributes;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** The fields that an export gives columns of their own. All others stay in {@code fields}, so that none is lost or changed. */
-public record OwnColumns(Map<String, Type> types) {
-    public static final OwnColumns NONE = new OwnColumns(Map.of());
+/**
+ * The fields that an export gives columns of their own. All others stay in {@code fields}, so that none is lost or changed.
+ *
+ * @param hasRedrawnShapes whether Parquet needs the column {@link GeoParquetWriter#AS_GIVEN}
+ */
+public record OwnColumns(Map<String, Type> types, boolean hasRedrawnShapes) {
+    public static final OwnColumns NONE = new OwnColumns(Map.of(), false);
 
     static final int MAX_COLUMNS = 500;
 
-    private static final List<String> RESERVED =
-            List.of("layer", "id", "lat", "lon", "value", "value_base64", "fields", "ttl_s", "geometry");
+    static final ImmutableList<String> RESERVED =
+            ImmutableList.of("layer", "id", "lat", "lon", "value", "value_base64", "fields", "ttl_s", "geometry");
 
     /** What holds all the values of a field exactly. */
     public enum Type {
@@ -53,8 +57,11 @@ public record OwnColumns(Map<String, Type> types) {
     public static final class Survey {
         private final Map<String, Type> types = new TreeMap<>();
         private boolean overfull;
+        private boolean hasRedrawnShapes;
 
         public void add(Item item) {
+            hasRedrawnShapes =
+                    hasRedrawnShapes || (item.geometry() != null && GeoParquetWriter.redraws(item.geometry()));
             item.fields().forEach((name, value) -> {
                 if (types.size() < MAX_COLUMNS || types.containsKey(name)) {
                     types.merge(name, Type.of(value), Type::with);
@@ -81,7 +88,7 @@ public record OwnColumns(Map<String, Type> types) {
             if (overfull) {
                 notes.accept("fields after the first " + MAX_COLUMNS + " names stay in the column fields");
             }
-            return new OwnColumns(own);
+            return new OwnColumns(own, hasRedrawnShapes);
         }
     }
 
@@ -93,6 +100,15 @@ public record OwnColumns(Map<String, Type> types) {
     /** Likewise the others. */
     Map<String, Object> rest(Item item) {
         return types.isEmpty() ? plain(item) : Maps.filterKeys(plain(item), name -> !types.containsKey(name));
+    }
+
+    /** As {@link #rest}, and with each text that a table's cell would give back as something else. */
+    Map<String, Object> restInTable(Item item) {
+        return Maps.filterEntries(
+                plain(item),
+                field -> !types.containsKey(field.getKey())
+                        || (field.getValue() instanceof String text
+                                && (text.isEmpty() || !(TextValues.of(text) instanceof String))));
     }
 
     private static Map<String, Object> plain(Item item) {

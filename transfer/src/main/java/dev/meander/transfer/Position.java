@@ -1,6 +1,5 @@
 package dev.meander.transfer;
 
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
@@ -11,6 +10,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.MultiPolygon;
+import org.locationtech.jts.geom.Point;
 
 /**
  * A position as a file spells it.
@@ -27,6 +30,11 @@ record Position(
             + NUMBER + "\\s++" + NUMBER + "(\\s++[-+.\\deE]++){0,2}\\s*+\\)++");
 
     private static final Pattern ANY_WKT = Pattern.compile("(?i)(?:SRID=\\d++;)?(?:MULTI)?POINT[ ZM]*+\\(");
+
+    /** As well-known text, as well-known binary of either byte order, or as two numbers, which R puts in {@code c()}. */
+    private static final Pattern ANY_POINT = Pattern.compile("(?i)(?:SRID=\\d++;)?POINT[ ZM]*+(?:EMPTY|\\([^()]*+\\))"
+            + "|(?:\\\\x)?(?:01(?:0100|E903|D107|B90B)00.0|00.000(?:0001|03E9|07D1|0BB9))\\p{XDigit}{32,72}"
+            + "|c?[(\\[]?\\s*+" + NUMBER + "(?:[,;\\s]++" + NUMBER + "){1,2}\\s*+[)\\]]?");
 
     /** As in 48.1N 11.6E, also with minutes and seconds. */
     private static final Pattern LETTERED = Pattern.compile("\\d[^A-Za-z]{0,30}+[NS]\\W{1,3}+\\d[^A-Za-z]{0,30}+[EWO]");
@@ -59,13 +67,12 @@ record Position(
      * @param column its name, which alone can tell the order of two bare numbers
      */
     static Position of(String column, JsonValue cell) {
-        Outline outline = Outline.of(column, cell);
+        if (cell.isScalar() && WellKnown.isSpelled(cell.text().strip())) {
+            return of(WellKnown.read(column, cell.text().strip()));
+        }
+        Outline outline = Outline.of(cell);
         if (outline != null) {
-            return new Position(
-                    BigDecimal.valueOf(outline.first().lat()).toPlainString(),
-                    BigDecimal.valueOf(outline.first().lon()).toPlainString(),
-                    outline.hasHeights() ? HEIGHT : "",
-                    outline);
+            return of(outline);
         }
         if (cell.isObject()) {
             return ofObject(column, cell);
@@ -97,6 +104,32 @@ record Position(
         throw notAPoint(text);
     }
 
+    private static Position of(Outline outline) {
+        return new Position(
+                Double.toString(outline.first().lat()),
+                Double.toString(outline.first().lon()),
+                outline.hasHeights() ? HEIGHT : "",
+                outline);
+    }
+
+    /** A collection of one geometry counts as that. */
+    private static Position of(Geometry read) {
+        if (read instanceof GeometryCollection && !(read instanceof MultiPolygon) && read.getNumGeometries() == 1) {
+            return of(read.getGeometryN(0));
+        }
+        return read instanceof Point point && !point.isEmpty()
+                ? new Position(
+                        Double.toString(point.getY()),
+                        Double.toString(point.getX()),
+                        Double.isNaN(point.getCoordinate().getZ()) ? "" : HEIGHT)
+                : of(Outline.of(read));
+    }
+
+    /** Whether the cell is a single point, though it may be empty, in another system or in no known order. */
+    static boolean isPoint(JsonValue cell) {
+        return ANY_POINT.matcher(cell.text().strip()).matches();
+    }
+
     /** The two numbers of a text such as {@code 52.5, 13.4}, or none. */
     static List<String> pair(String text) {
         Matcher pair = PAIR.matcher(text);
@@ -108,7 +141,7 @@ record Position(
         List<String> pair = pair(text.strip());
         return pair.isEmpty()
                 ? ANY_WKT.matcher(text).lookingAt()
-                        || Outline.isSpelled(text)
+                        || WellKnown.isSpelled(text)
                         || LETTERED.matcher(text).matches()
                         || (WKB.matcher(text).matches() && text.matches("(?:\\\\x)?(?:0101.{6}|0000000001)(?:.{8})++"))
                 : pair.stream().noneMatch(number -> Double.isNaN(Coordinate.fraction(number)));
@@ -156,7 +189,7 @@ record Position(
                     || !List.of("point", "multipoint").contains(type.text().toLowerCase(Locale.ROOT))
                     || point.children().stream().anyMatch(JsonValue::isArray)) {
                 throw new IllegalArgumentException("the geometry is a " + Columns.quote(type.text())
-                        + ", and an item is a single point, a Polygon or a MultiPolygon");
+                        + Outline.WHAT_ITEMS_ARE + (parts == null ? "" : Outline.KEEP_POLYGONS));
             } else if (point.children().size() < 2) {
                 throw new IllegalArgumentException("the Point needs a longitude and a latitude");
             }
@@ -164,6 +197,19 @@ record Position(
                     point.children().get(1).text(),
                     point.children().getFirst().text(),
                     point.children().size() > 2 ? HEIGHT : "");
+        }
+        JsonValue points = object.get("points");
+        if (points != null
+                && points.children().size() == 1
+                && points.children().getFirst().children().size() >= 2) {
+            List<JsonValue> numbers = points.children().getFirst().children();
+            return new Position(numbers.get(1).text(), numbers.getFirst().text(), numbers.size() > 2 ? HEIGHT : "");
+        }
+        for (String kind : JsonRecord.ARCGIS_LISTS) {
+            if (object.get(kind) != null) {
+                throw new IllegalArgumentException("the geometry has " + Columns.quote(kind) + Outline.WHAT_ITEMS_ARE
+                        + (kind.equals("curveRings") ? "; ask the service for it with returnTrueCurves=false" : ""));
+            }
         }
         JsonRecord record = new JsonRecord(object);
         if (Columns.coordinates(record.names, Map.of()) < 2) {
@@ -190,6 +236,7 @@ record Position(
                 text.isEmpty()
                         ? "the position is empty"
                         : "the position " + Columns.quote(text)
-                                + " is not one point in degrees, such as POINT (13.4 52.5), nor a polygon");
+                                + " is not one point in degrees, such as POINT (13.4 52.5), nor a polygon"
+                                + (text.matches("(?is).{0,30}(?:curve|surface).*") ? Outline.KEEP_POLYGONS : ""));
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,5 +38,18 @@ public record ReadOptions(
             boolean restAsValue,
             boolean verbatim) {
         this(format, encoding, layer, columns, restAsValue, verbatim, List.of(), Overrides.NONE);
+    }
+
+    /** With these columns, and with the columns of all other options renamed. */
+    ReadOptions with(Map<Field, String> others, UnaryOperator<String> rename) {
+        return new ReadOptions(
+                format,
+                encoding,
+                layer,
+                others,
+                restAsValue,
+                verbatim,
+                FieldColumns.renamed(fieldColumns, rename),
+                overrides.renamed(rename));
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
+import dev.meander.geo.CoordinateSystems;
 import dev.meander.geo.Geometry;
 import dev.meander.protocol.FieldValues;
 import java.time.Duration;
@@ -45,7 +46,36 @@ final class Rows {
     private static final int MAX_HELD_ROWS = 1000;
     private static final int MAX_HELD_BYTES = 16 << 20;
 
+    /** Makes the rows of a file once its format is known, since that may settle what the options mean. */
+    static final class Opener {
+        private final Report report;
+        private final Consumer<Row> sink;
+        private @Nullable Rows rows;
+
+        Opener(Report report, Consumer<Row> sink) {
+            this.report = report;
+            this.sink = sink;
+        }
+
+        Rows open(ReadOptions options, @Nullable String geometry) {
+            rows = new Rows(options, geometry, report, sink);
+            return rows;
+        }
+
+        boolean isOpen() {
+            return rows != null;
+        }
+
+        Rows opened() {
+            return requireNonNull(rows);
+        }
+    }
+
     final ReadOptions options;
+
+    /** The column that the file declares to be the geometry of all its rows, if any. */
+    final @Nullable String geometry;
+
     /** The options' columns. A layer that is given rules out a layer column that is not asked for. */
     final Map<Field, String> chosen = new EnumMap<>(Field.class);
 
@@ -61,13 +91,18 @@ final class Rows {
     private final Consumer<Row> sink;
     private final Map<String, Set<Object>> notedByTopic = new HashMap<>();
     private @Nullable Columns lastColumns;
+
+    /** The kinds of row with those columns whose left-out columns have been noted. */
+    private final Set<List<Boolean>> notedKinds = new HashSet<>();
+
     private @Nullable TableNumbers table;
     private long heldBytes;
     private long reports;
     private long good;
     private long bad;
 
-    Rows(ReadOptions options, Report report, Consumer<Row> sink) {
+    private Rows(ReadOptions options, @Nullable String geometry, Report report, Consumer<Row> sink) {
+        this.geometry = options.overrides().items().isEmpty() ? geometry : null;
         this.options = options;
         overrides = options.overrides();
         fieldColumns = new FieldColumns(
@@ -93,6 +128,16 @@ final class Rows {
 
     long bad() {
         return bad;
+    }
+
+    /** Throws as {@link Columns} does. */
+    Columns columns(List<String> names, boolean isFeature) {
+        return new Columns(
+                names,
+                chosen,
+                List.of(Field.values()),
+                geometry == null && isFeature ? JsonRecord.GEOMETRY : geometry,
+                fieldColumns.wanted().stream().map(FieldColumns.Wanted::column).toList());
     }
 
     /** Throws unless a table has the columns that the options name, under headings that leave no doubt. */
@@ -133,6 +178,13 @@ final class Rows {
         }
     }
 
+    /** For a system that the file declares, as {@link CoordinateSystems#isWgs84} takes it. */
+    void requireWgs84(String column, Object system) {
+        if (!overrides.assumeWgs84() && !CoordinateSystems.isWgs84(system)) {
+            throw new BadFileException("the crs of " + Columns.quote(column) + Crs.FOREIGN + Crs.OVERRIDE);
+        }
+    }
+
     /**
      * Null if the row is bad, which has then been reported.
      *
@@ -144,6 +196,7 @@ final class Rows {
         boolean isNew = columns != lastColumns;
         if (isNew) {
             lastColumns = columns;
+            notedKinds.clear();
             checkHeadings(columns);
         }
         named.see(columns, cells);
@@ -153,15 +206,13 @@ final class Rows {
         } catch (IllegalArgumentException | MeanderException e) {
             // Numbers in another system are mostly out of range, and it is the system that should be named.
             if (isNew) {
-                noteLeftOut(columns, cells, false);
+                noteLeftOut(columns, cells, columns.hasGeometryBeside(cells));
             }
             checkUnused(line, columns, cells, 0, 0);
             reject(line, String.valueOf(e.getMessage()));
             return null;
         }
-        if (isNew) {
-            noteLeftOut(columns, cells, row.geometry() != null);
-        }
+
         checkUnused(line, columns, cells, row.lat(), row.lon());
         return row;
     }
@@ -175,12 +226,14 @@ final class Rows {
                 : -1;
         for (int column : columns.rest) {
             JsonValue value = new Columns.Place(column, "").value(cells);
-            if (value != null) {
-                checkUnused(line, columns.label(column), column == between, value, lat, lon);
+            if (value != null && !columns.isOnlyAField(column)) {
+                boolean isJson = value.isScalar() && value.text().startsWith("{") && columns.isGeometry(column);
+                checkUnused(line, columns.label(column), column == between, isJson ? value.parsed() : value, lat, lon);
             }
         }
         JsonValue position = columns.value(Field.POSITION, cells);
-        if (position != null && (position.isObject() || position.text().startsWith("{"))) {
+        if (position != null
+                && (position.isObject() || position.text().stripLeading().startsWith("{"))) {
             checkUnused(line, columns.name(Field.POSITION), false, position.parsed(), lat, lon);
         }
     }
@@ -259,9 +312,12 @@ final class Rows {
         }
     }
 
-    private void noteLeftOut(Columns columns, List<String> cells, boolean isShape) {
+    private void noteLeftOut(Columns columns, List<String> cells, boolean usesGeometry) {
+        if (!notedKinds.add(List.of(usesGeometry, columns.hasGeometryBeside(cells), columns.isFromSpare(cells)))) {
+            return;
+        }
         List<String> rest = Arrays.stream(columns.rest)
-                .filter(column -> columns.leavesOut(column, cells, isShape))
+                .filter(column -> columns.leavesOut(column, cells, usesGeometry))
                 .filter(column -> !fieldColumns.takes(columns, column))
                 .filter(column -> overrides.sideColumns().stream().noneMatch(columns.names.get(column)::equals))
                 .mapToObj(columns.names::get)
@@ -317,8 +373,35 @@ final class Rows {
         }
     }
 
+    /** Of a row that could have its position from either a geometry or coordinates. */
+    private void noteSource(long line, Columns columns, List<String> cells, boolean isDrawn) {
+        if (columns.isFromSpare(cells)) {
+            note(
+                    "spare",
+                    () -> "line " + line
+                            + " has no geometry; such rows have the position of their latitude and longitude");
+        } else if (columns.yieldsToGeometry && columns.mayHaveGeometryBeside()) {
+            Supplier<String> both =
+                    () -> Columns.quote(columns.name(Field.LON)) + " and " + Columns.quote(columns.name(Field.LAT));
+            note(
+                    isDrawn ? "drawn" : "undrawn",
+                    () -> isDrawn
+                            ? "line " + line + ": its geometry gives the position, and " + both.get()
+                                    + " are left out; --lon-column and --lat-column choose them"
+                            : "line " + line + " has no geometry in degrees; such rows have the position of "
+                                    + both.get());
+        }
+    }
+
     private Row parse(long line, Columns columns, List<String> cells, boolean guarded) {
         Position position = columns.position(cells);
+        Position drawn = columns.geometryBeside(cells);
+        boolean isDrawn = drawn != null
+                && (columns.yieldsToGeometry
+                        || (position.lat().isBlank() && position.lon().isBlank()));
+        noteSource(line, columns, cells, isDrawn);
+        position = drawn != null && isDrawn ? drawn : position;
+        Outline outline = drawn == null ? position.outline() : drawn.outline();
         Position beside = position.outline() == null ? position : columns.positionBeside(cells);
         double lat =
                 degrees(Field.LAT, Objects.requireNonNullElse(beside, position).lat(), columns, cells);
@@ -328,7 +411,7 @@ final class Rows {
             throw new IllegalArgumentException(
                     "latitude must be from -90 to 90, not " + lat + "; are latitude and longitude swapped?");
         }
-        Geometry geometry = geometry(position.outline() == null ? columns.outlineBeside(cells) : position.outline());
+        Geometry geometry = geometry(outline);
         if (geometry != null && beside == null) {
             lat = geometry.inside().lat();
             lon = geometry.inside().lon();
@@ -339,13 +422,15 @@ final class Rows {
         }
         String id = name(line, columns.id(cells), guarded);
         byte[] value = value(line, columns, cells, guarded);
-        Map<String, Object> fields = fieldColumns.of(columns, cells, table);
+        Map<String, Object> fields =
+                fieldColumns.of(columns, cells, table, cell -> guarded ? unguarded(line, cell) : cell);
         String seconds = columns.get(Field.TTL, cells);
         Duration ttl = ttl(
                 seconds.isEmpty() || table == null || columns.hasPath(Field.TTL)
                         ? seconds
                         : Objects.requireNonNullElse(table.plain(columns.indexOf(Field.TTL), seconds), seconds));
         noteGaps(line, columns, cells, position);
+        noteLeftOut(columns, cells, outline != null || isDrawn);
         Write put = Write.put(layer, id, lat, lon, value);
         put = fields.isEmpty() ? put : put.fields(fields);
         put = geometry == null ? put : put.geometry(geometry);
@@ -393,12 +478,16 @@ final class Rows {
                     "spaces",
                     () -> "line " + line + ": the spaces around " + Columns.quote(cell) + " are kept in its name");
         }
-        if (!guarded || !hasGuard(line, cell)) {
+        return guarded ? unguarded(line, cell) : cell;
+    }
+
+    private String unguarded(long line, String cell) {
+        if (!hasGuard(line, cell)) {
             return cell;
         }
         byte[] name = Guard.remove(cell);
         if (!Utf8.isWellFormed(name)) {
-            throw new IllegalArgumentException("the name " + Columns.quote(cell) + " does not stand for UTF-8 text");
+            throw new IllegalArgumentException("the cell " + Columns.quote(cell) + " does not stand for UTF-8 text");
         }
         return new String(name, UTF_8);
     }
@@ -412,6 +501,7 @@ final class Rows {
                 String name = columns.names.get(column);
                 JsonValue cell =
                         Objects.requireNonNullElse(new Columns.Place(column, "").value(cells), JsonValue.ofText(""));
+                cell = guarded && columns.isExport ? JsonValue.ofText(unguarded(line, cell.text())) : cell;
                 if (!name.isBlank() || !cell.text().isEmpty()) {
                     putUnique(object, name, column, cell);
                 }

@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import static dev.meander.transfer.NumberColumn.EITHER;
 import static dev.meander.transfer.NumberColumn.WITH_COMMA;
+import static dev.meander.transfer.TextValues.tidy;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * for all rows. The import stops if a cell needs an answer that the table does not give, or if a later row changes it.
  */
 final class TableNumbers {
-    private static final CharMatcher MINUS = CharMatcher.anyOf("−–");
+
     private static final CharMatcher OF_THOUSANDS = CharMatcher.is('.').or(CharMatcher.whitespace());
 
     /** Cells of one form are all read by one rule. */
@@ -155,7 +156,8 @@ final class TableNumbers {
         if (!given.isEmpty()) {
             return given.equals(",");
         }
-        if (!EITHER.matcher(cell).matches()) {
+        // An export's texts may look like anything, and its positions say how it writes numbers.
+        if (!EITHER.matcher(cell).matches() || (columns.isExport && pointInPosition && !commaInPosition)) {
             return commaInPosition;
         }
         boolean point = hasPoint();
@@ -180,10 +182,5 @@ final class TableNumbers {
 
     private static String cell(List<String> cells, int column) {
         return column < cells.size() ? tidy(cells.get(column)) : "";
-    }
-
-    /** Without spaces around it, and with the minus of ASCII. */
-    private static String tidy(String cell) {
-        return MINUS.replaceFrom(CharMatcher.whitespace().trimFrom(cell), '-');
     }
 }

@@ -29,7 +29,7 @@ final class TableReader {
         Header header = Header.find(start, rows.chosen);
         Columns columns;
         try {
-            columns = new Columns(header.names(), rows.chosen);
+            columns = rows.columns(header.names(), false);
             rows.checkHeader(columns);
         } catch (BadFileException e) {
             throw new BadFileException("line " + Math.max(1, header.line()) + ": " + e.getMessage());
@@ -139,7 +139,9 @@ final class TableReader {
     /** Whether two stray quotes may have made one row of several. An export's cells may hold any text. */
     private static boolean holdsRows(List<String> cells, Columns columns, char separator) {
         for (int column = 0; column < Math.min(cells.size(), columns.names.size()); column++) {
-            if (cells.get(column).indexOf('\n') >= 0 && !EXPORTED.contains(columns.names.get(column))) {
+            if (cells.get(column).indexOf('\n') >= 0
+                    && !EXPORTED.contains(columns.names.get(column))
+                    && !columns.isOnlyAField(column)) {
                 return String.join(String.valueOf(separator), cells)
                                 .lines()
                                 .filter(line ->

@@ -584,8 +584,8 @@ class ExactImportTest {
     @ParameterizedTest
     @ValueSource(strings = {"\0=6*7", "a,\0=1+6", " \0\0@x"})
     void noCellHasANulWhichASpreadsheetWouldDrop(String text) {
-        for (char separator : new char[] {',', '\t'}) {
-            String cell = Guard.add(text, separator);
+        for (boolean amidTabs : new boolean[] {false, true}) {
+            String cell = Guard.add(text, amidTabs);
             assertThat(cell).matches("'base64:[\\w+/=]+");
             assertThat(Guard.remove(cell)).asString(UTF_8).isEqualTo(text);
         }

@@ -27,6 +27,10 @@ final class Reading implements Report {
 
     /** In the text, {@code `} is a double quote. The options are the command's, each with its value after {@code =}. */
     static Reading with(String name, String text, String... options) {
+        return with(name, text.replace('`', '"').getBytes(UTF_8), options);
+    }
+
+    static Reading with(String name, byte[] bytes, String... options) {
         ListMultimap<String, String> given = ArrayListMultimap.create();
         for (String option : options) {
             String[] parts = option.split("=", 2);
@@ -53,9 +57,10 @@ final class Reading implements Report {
                         !given.removeAll("--west-positive").isEmpty(),
                         !given.removeAll("--short-rows").isEmpty(),
                         String.join("", given.removeAll("--decimal-mark")),
-                        given.removeAll("--text-column")));
+                        given.removeAll("--text-column"),
+                        String.join("", given.removeAll("--counterclockwise"))));
         assertThat(given.keySet()).as("unknown options").isEmpty();
-        return of(name, text.replace('`', '"').getBytes(UTF_8), parsed);
+        return of(name, bytes, parsed);
     }
 
     /** Each use of the option that a message advises, as {@link #with} takes it. */

@@ -123,7 +123,8 @@ class ShapeFilesTest {
         assertThat(reading.cleanIds()).containsExactly("1", "2");
         assertThat(reading.rows)
                 .map(Row::fields)
-                .containsExactly(Map.of("rank", 1.0, "ride_end_allowed", false), Map.of("rank", 2.0));
+                .containsExactly(
+                        Map.of("rank", 1.0, "ride_end_allowed", false, "some_vehicles", true), Map.of("rank", 2.0));
         assertThat(new String(reading.rows.getFirst().value(), UTF_8)).contains("Parc", "moped");
         assertThat(String.join("\n", reading.notes))
                 .contains("maximum_speed_kph", "global_rules")

@@ -1,0 +1,70 @@
+package dev.meander.transfer;
+
+import com.google.common.io.CharStreams;
+import dev.meander.geo.CoordinateSystems;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.io.InputStreamInStream;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKBReader;
+import org.locationtech.jts.io.WKTReader;
+
+/** Reads a polygon or a collection from well-known text, or from well-known binary in hexadecimal. JTS alone stops at the first geometry's end. */
+final class WellKnown {
+    private static final Pattern WKT = Pattern.compile(
+            "(?i)(?:SRID=(\\d++);)?((?:(?:MULTI)?POLYGON|GEOMETRYCOLLECTION)\\s*+Z?M?\\s*+(?:\\(|EMPTY))");
+
+    /** A byte order, and then a type that is 3, 6 or 7 plus any thousands, with the flags of PostGIS. */
+    private static final Pattern WKB = Pattern.compile(
+            "(?i)(?:\\\\x)?(01(?:0[367]00|E[BEF]03|D[367]07|B[BEF]0B)00.0|00.000(?:000[367]|03E[BEF]|07D[367]|0BB[BEF]))\\p{XDigit}{8}");
+
+    private WellKnown() {}
+
+    /** Whether the text begins as one of those does. */
+    static boolean isSpelled(String text) {
+        return WKT.matcher(text).lookingAt() || WKB.matcher(text).lookingAt();
+    }
+
+    /** @throws IllegalArgumentException unless all of the text is one geometry in WGS 84 */
+    static Geometry read(String column, String text) {
+        Matcher words = WKT.matcher(text);
+        Geometry read;
+        String srid;
+        boolean hasMore;
+        try {
+            if (words.lookingAt()) {
+                StringReader rest = new StringReader(text.substring(words.start(2)));
+                read = new WKTReader().read(rest);
+                srid = words.group(1);
+                hasMore = !CharStreams.toString(rest).isBlank();
+            } else {
+                byte[] bytes = HexFormat.of().parseHex(text, text.startsWith("\\") ? 2 : 0, text.length());
+                // Only from an array does JTS check its counts, and only a stream tells where it has stopped.
+                read = new WKBReader().read(bytes);
+                ByteArrayInputStream rest = new ByteArrayInputStream(bytes);
+                new WKBReader().read(new InputStreamInStream(rest));
+                srid = read.getSRID() == 0 ? null : Integer.toString(read.getSRID());
+                hasMore = rest.available() > 0;
+            }
+        } catch (ParseException | IOException | IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "the polygon " + Columns.quote(text) + " cannot be read: "
+                            + Columns.quote(String.valueOf(e.getMessage()), 100)
+                            + (text.length() == 32_767 || text.length() == 254
+                                    ? "; a spreadsheet has cut it short"
+                                    : ""),
+                    e);
+        }
+        if (srid != null && !CoordinateSystems.isWgs84(srid)) {
+            throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
+        } else if (hasMore) {
+            throw new IllegalArgumentException("the polygon " + Columns.quote(text) + " has more text after its end");
+        }
+        return read;
+    }
+}
