@@ -18,6 +18,7 @@ import dev.meander.gateway.json.Json;
 import dev.meander.geo.Geometry;
 import dev.meander.protocol.FieldValues;
 import dev.meander.protocol.ItemName;
+import dev.meander.transfer.TextValues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -172,7 +173,7 @@ final class ItemCommands {
         final int save(Write bare, @Nullable String text, List<String> removed) throws IOException {
             byte[] value = value(text);
             Map<String, @Nullable Object> fields =
-                    new HashMap<>(Maps.transformValues(byName("--field", texts), Save::fieldValue));
+                    new HashMap<>(Maps.transformValues(byName("--field", texts), this::fieldValue));
             for (String name : removed) {
                 checkArgument(fields.put(name, null) == null, "the field %s is both set and removed", name);
             }
@@ -205,9 +206,16 @@ final class ItemCommands {
             return values;
         }
 
-        private static Object fieldValue(String text) {
+        private Object fieldValue(String text) {
             String quoted = FieldValues.unquoted(text);
-            return quoted != null ? quoted : FieldValues.guess(text);
+            Object value = quoted != null ? quoted : TextValues.of(text);
+            if (quoted == null && value instanceof String && FieldValues.isNumber(text)) {
+                // One that no field can hold is refused, since here its user can still add quotes.
+                FieldValues.guess(text);
+                terminal()
+                        .say("note: " + text + " is stored as a text, since a number would not keep how it is written");
+            }
+            return value;
         }
 
         private byte @Nullable [] value(@Nullable String text) throws IOException {

@@ -25,7 +25,10 @@ import java.io.UncheckedIOException;
 import java.security.Security;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -124,9 +127,14 @@ public final class Main {
                 .registerConverter(OffsetDateTime.class, Main::time)
                 .setOut(new PrintWriter(terminal.out(), true, UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, UTF_8))
+                .setExecutionStrategy(parsed -> {
+                    parsed.asCommandLineList().forEach(command -> refuseSwallowedOptions(command, List.of(args)));
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 .setParameterExceptionHandler((wrong, _) -> main.misused(wrong))
                 .setExecutionExceptionHandler((failure, _, parsed) -> main.failed(failure, parsed));
         addHelp(line);
+        allowDashedValues(line);
         line.getCommandSpec()
                 .version(
                         "meander " + Protocol.RELEASE,
@@ -174,6 +182,31 @@ public final class Main {
         } catch (DateTimeParseException e) {
             throw new CommandLine.TypeConversionException(
                     "'" + text + "' is no RFC 3339 time, such as 2027-01-10T14:04:00Z or 2027-01-10T15:04:00+01:00");
+        }
+    }
+
+    /** Otherwise picocli refuses each value that begins like a short option, as in {@code --order=-height}. It needs that test to end an optional value. */
+    private static void allowDashedValues(CommandLine command) {
+        CommandSpec spec = command.getCommandSpec();
+        spec.parser()
+                .allowOptionsAsOptionParameters(spec.options().stream()
+                        .allMatch(
+                                option -> option.arity().min() == option.arity().max()));
+        command.getSubcommands().values().forEach(Main::allowDashedValues);
+    }
+
+    /** In {@code --order --json} a value is missing. Only after {@code =} can an option's name be one. */
+    private static void refuseSwallowedOptions(CommandLine command, List<String> args) {
+        for (OptionSpec option : command.getParseResult().matchedOptions()) {
+            for (String value : option.originalStringValues()) {
+                if (command.getCommandSpec().optionsMap().containsKey(value.split("=", 2)[0])
+                        && Stream.of(option.names())
+                                .anyMatch(name -> Collections.indexOfSubList(args, List.of(name, value)) >= 0)) {
+                    throw new ParameterException(
+                            command,
+                            "Expected parameter for option '" + option.longestName() + "' but found '" + value + "'");
+                }
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.meander.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -46,6 +47,20 @@ class UsersTextTest {
     @ValueSource(strings = {"delete -hQ3k9", "put a 1 2 -hello", "put a 1 2 -lovely"})
     void aWordThatStartsLikeAShortOptionIsNotTakenForIt(String command) {
         Run.meander((Object[]) (command + " --cluster " + dir).split(" ")).exits(Exit.INVALID, "For more: meander");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"near 1 2 3 --order --json", "patch a --value -l", "patch a --key --layer=l"})
+    void anOptionIsNoValueOfTheOneBefore(String command) {
+        Run.meander((Object[]) (command + " --cluster " + dir).split(" ")).exits(Exit.INVALID, "Expected parameter");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--layer=-height", "--layer -height", "--layer=-l", "--layer=--print"})
+    void aValueMayStartLikeAnOption(String option) {
+        Run run = Run.withInput(
+                "id,lat,lon\na,1,2\n".getBytes(UTF_8), (Object[]) ("import - --print " + option).split(" "));
+        assertThat(run.ok().out()).contains('"' + option.substring("--layer=".length()) + '"');
     }
 
     @Test
