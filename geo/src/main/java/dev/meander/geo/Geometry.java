@@ -141,6 +141,22 @@ public final class Geometry {
         return Tiler.tile(toPolygon().parts(), coverCells());
     }
 
+    /** As {@link #tiling}, for bytes from outside. Also throws if the cover is not of these rings, as far as their vertices and one point inside show. */
+    public Tiling checkedTiling() {
+        Polygon polygon = toPolygon();
+        Tiling cover = cover();
+        Stream<Position> vertices = polygon.parts().stream()
+                .flatMap(part -> Rings.outlines(part).stream())
+                .flatMap(List::stream)
+                .map(Cells::position);
+        if (!Stream.concat(Stream.of(polygon.inside()), vertices)
+                .map(at -> Geo.cell(at.lat(), at.lon()))
+                .allMatch(leaf -> cover.firstLeaf(leaf) == leaf)) {
+            throw new IllegalArgumentException("the geometry's cover does not hold its rings");
+        }
+        return Tiler.tile(polygon.parts(), coverCells());
+    }
+
     private long[] coverCells() {
         long[] cells = new long[encoded[1]];
         ByteBuffer.wrap(encoded).position(COVER_AT).asLongBuffer().get(cells);

@@ -4,10 +4,15 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
+import dev.meander.client.Write;
+import dev.meander.geo.Geometry;
 import dev.meander.geo.Key;
+import dev.meander.geo.Position;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
@@ -20,11 +25,13 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShapeScenarioTest {
@@ -105,6 +112,26 @@ class ShapeScenarioTest {
         holders.forEach(Machine::start);
         new Operator(stage.cluster).recover();
         assertThat(found(stage)).containsExactly(1, 1, 1, 1, 1, 0, 0, 0);
+        stage.finish();
+    }
+
+    /** The last longitude of a square is moved: so that two edges cross, off the globe, or out of the stored cover. */
+    @ParameterizedTest
+    @CsvSource({"2.4, cross", "1e300, longitude", "-60, cover"})
+    void anOutlineThatIsNoPolygonIsRefused(double lon, String cause) {
+        Stage stage = new Stage(1, 3, Map.of());
+        byte[] bytes = Geometry.polygon(List.of(List.of(
+                        new Position(48, 2), new Position(48, 2.1), new Position(48.2, 2.1), new Position(48.1, 2))))
+                .encoded();
+        ByteBuffer.wrap(bytes).putDouble(bytes.length - Double.BYTES, lon);
+        Write put = Write.put("zones", "z", 48, 2, new byte[0]).geometry(Geometry.decode(bytes));
+
+        assertThatThrownBy(() -> stage.await(stage.client.client.write(put)))
+                .cause()
+                .isInstanceOfSatisfying(
+                        MeanderException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID))
+                .hasMessageContaining(cause);
         stage.finish();
     }
 

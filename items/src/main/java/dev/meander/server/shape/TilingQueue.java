@@ -1,13 +1,20 @@
 package dev.meander.server.shape;
 
-import com.google.common.collect.Streams;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.geo.Geometry;
 import dev.meander.geo.Tiling;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Outlines;
+import dev.meander.protocol.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tiles a server's shapes away from its loop. Small ones go many at a time, and never wait for a large one. */
@@ -17,8 +24,17 @@ public final class TilingQueue {
     /** About 50 ms of work. */
     private static final int BATCH_BYTES = 64 << 10;
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Job(byte[] row, BooleanSupplier isWanted, Consumer<@Nullable Tiling> then) {}
+    /** Of the outlines and tilings that are kept from their check until their write is logged. */
+    private static final int KEPT_BYTES = 8 << 20;
+
+    /** @param work runs away from the loop, and gives what is then to be done on it */
+    private record Job(int bytes, BooleanSupplier isWanted, Supplier<Runnable> work) {}
+
+    private final Cache<ByteString, Tiling> checked = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(KEPT_BYTES)
+            .weigher((ByteString outline, Tiling tiling) -> outline.size() + tiling.bytes())
+            .build();
 
     private final Loop loop;
     private final Lane small = new Lane();
@@ -28,10 +44,40 @@ public final class TilingQueue {
         this.loop = loop;
     }
 
-    /** Gives what {@link Spread#tile} does, unless it is no longer wanted by its turn. */
+    /** Says why the outline is no polygon, or null if it is one, unless that is no longer wanted by its turn. */
+    public void check(ByteString outline, BooleanSupplier isWanted, Consumer<@Nullable String> then) {
+        add(new Job(outline.size(), isWanted, () -> {
+            byte[] bytes = outline.toByteArray();
+            try {
+                Tiling tiling = Geometry.decode(bytes).checkedTiling();
+                return () -> {
+                    checked.put(UnsafeByteOperations.unsafeWrap(bytes), tiling);
+                    then.accept(null);
+                };
+            } catch (RuntimeException invalid) {
+                return () -> then.accept(String.valueOf(invalid.getMessage()));
+            }
+        }));
+    }
+
+    /** Gives what {@link Spread#tile} does, unless it is no longer wanted by its turn. At once, if the outline has just been checked. */
     public void tile(byte[] row, BooleanSupplier isWanted, Consumer<@Nullable Tiling> then) {
-        Lane lane = row.length <= SMALL_BYTES ? small : large;
-        lane.jobs.add(new Job(row, isWanted, then));
+        int length = Outlines.length(row);
+        Tiling known =
+                checked.asMap().remove(UnsafeByteOperations.unsafeWrap(row, Rows.attributesAt(row) - length, length));
+        if (known != null) {
+            then.accept(known);
+            return;
+        }
+        add(new Job(row.length, isWanted, () -> {
+            Tiling tiling = Spread.tile(row);
+            return () -> then.accept(tiling);
+        }));
+    }
+
+    private void add(Job job) {
+        Lane lane = job.bytes <= SMALL_BYTES ? small : large;
+        lane.jobs.add(job);
         lane.proceed();
     }
 
@@ -45,18 +91,16 @@ public final class TilingQueue {
                 Job job = jobs.remove();
                 if (job.isWanted.getAsBoolean()) {
                     batch.add(job);
-                    bytes += job.row.length;
+                    bytes += job.bytes;
                 }
             }
             if (!batch.isEmpty()) {
                 running = true;
-                loop.compute(
-                        () -> batch.stream().map(job -> Spread.tile(job.row)).toList(), tilings -> {
-                            running = false;
-                            proceed();
-                            Streams.forEachPair(
-                                    batch.stream(), tilings.stream(), (job, tiling) -> job.then.accept(tiling));
-                        });
+                loop.compute(() -> batch.stream().map(job -> job.work.get()).toList(), endings -> {
+                    running = false;
+                    proceed();
+                    endings.forEach(Runnable::run);
+                });
             }
         }
     }

@@ -60,14 +60,29 @@ final class ShapeWrites {
         return write.getInsideCount() > 0 || write.getOutsideCount() > 0;
     }
 
-    /** As {@link GroundCaller#check}, for every range that the write's outline may reach. */
+    /**
+     * Refuses an outline that is no polygon, and then does as {@link GroundCaller#check}, for every range that it may reach. A restore
+     * or a mirror copies what has been saved, even if a server of 0.7.0 did that unchecked.
+     */
     void checkCover(Write write, Consumer<@Nullable Failure> verdict) {
         ByteString value = write.getValue();
         ByteString outline = value.substring(value.size() - Outlines.length(write.getAttributes()));
         if (outline.isEmpty()) {
             verdict.accept(null);
-            return;
+        } else if (write.getRestore() != 0) {
+            checkGround(outline, verdict);
+        } else {
+            tilings.check(outline, isCurrent, fault -> {
+                if (fault != null) {
+                    verdict.accept(Wire.failure(Failure.Code.INVALID, fault));
+                } else if (isCurrent.getAsBoolean()) {
+                    checkGround(outline, verdict);
+                }
+            });
         }
+    }
+
+    private void checkGround(ByteString outline, Consumer<@Nullable Failure> verdict) {
         Tiling cover = Geometry.decode(outline.toByteArray()).cover();
         List<Key> keys = new ArrayList<>();
         for (long leaf = cover.firstLeaf(0); leaf < Key.FIRST_HOME.cell(); ) {
