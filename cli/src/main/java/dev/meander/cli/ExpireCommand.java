@@ -1,7 +1,9 @@
 package dev.meander.cli;
 
 import com.google.common.collect.Lists;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,12 @@ final class ExpireCommand extends ClientCommand {
                                         + (apply ? ". Shortened: " : ". To be shortened: ")
                                         + Terminal.number(outages.shortened)
                                         + (apply ? "." : ". Nothing has changed; add --apply for that."));
+        if (outages.undated > 0) {
+            throw new MeanderException(
+                    ErrorCode.CONFLICT,
+                    "items left alone, since the servers' clock is too far ahead to tell when they were written: "
+                            + Terminal.number(outages.undated));
+        }
         return Exit.OK;
     }
 }

@@ -10,6 +10,8 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
+import dev.meander.protocol.KeptVersions;
+import dev.meander.transfer.Retry;
 import dev.meander.wire.ClusterStatus;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,7 +22,7 @@ import java.util.Set;
 
 /**
  * The times in which all machines were off, each to be taken off the time left of the items that were written before it. A version
- * is no lower than the wall clock's microseconds at its server's start, which tells those items from later ones. Each gets a
+ * is no lower than the wall clock's microseconds at its server's start, but for the lead of a promoted cluster. That tells those items from later ones. Each gets a
  * new version here, so a second run leaves it alone. One run must therefore take all that are past.
  */
 final class Outages {
@@ -30,6 +32,14 @@ final class Outages {
     long deleted;
 
     long shortened;
+
+    /** Those with a time to live that it has left alone, since they seem to be written in the future. */
+    long undated;
+
+    /** The servers' version clock. */
+    private long clock;
+
+    private Instant clockAt = Instant.EPOCH;
 
     /** The two lists pair up. Time that is given twice counts once. */
     Outages(List<Instant> from, List<Instant> until) {
@@ -66,10 +76,12 @@ final class Outages {
 
     void takeOff(MeanderClient client, boolean apply) {
         // All items are looked at before any is changed, since one may show that the times are wrong.
-        deleted = shortened = 0;
+        clock = Retry.await(client.async().survey()).clock();
+        clockAt = Instant.now();
+        deleted = shortened = undated = 0;
         client.export(List.of(), page -> corrections(page).forEach(this::count));
         if (apply) {
-            deleted = shortened = 0;
+            deleted = shortened = undated = 0;
             client.export(List.of(), page -> send(client, corrections(page)));
         }
     }
@@ -78,12 +90,20 @@ final class Outages {
         return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     }
 
+    /** Leaves out the lead that promotions have given the clock. A version that is kept from a source has that cluster's. */
+    static Instant writtenAt(long version, long clock, Instant now) {
+        long lead = KeptVersions.leadBelow(clock - ChronoUnit.MICROS.between(Instant.EPOCH, now));
+        return instant(version - Math.max(0, lead - KeptVersions.leadIn(clock - version)));
+    }
+
     private record Correction(Write write, boolean deletes) {}
 
     private List<Correction> corrections(List<Item> page) {
         List<Correction> corrections = new ArrayList<>();
+        Instant future = Instant.now().plus(Duration.ofDays(1));
         for (Item item : page) {
-            Instant written = instant(item.version());
+            Instant written = writtenAt(item.version(), clock, clockAt);
+            undated += item.timeLeft() != null && written.isAfter(future) ? 1 : 0;
             if (times.contains(written)) {
                 throw new IllegalArgumentException(Terminal.visible(item.layer() + "/" + item.id()) + " was written at "
                         + written + " by the servers' clocks, so not all machines were off then");

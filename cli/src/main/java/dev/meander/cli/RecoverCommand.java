@@ -187,8 +187,9 @@ final class RecoverCommand extends ClientCommand {
                         : "Ground with a copy: the writes that this copy had not received.";
             }
             case HOME ->
-                "Homes: no item that is on the ground, from which they are rebuilt; only writes that were in progress.";
-            case CONTROL -> "The control range: no item, but all grants, whose applications are then locked out.";
+                "Homes: no item that is on the ground, from which they are rebuilt; only writes that were in progress, and the changes of policies and indexes that no other disk has.";
+            case CONTROL ->
+                "The control range: no item, but all grants, whose applications are then locked out, and the names of readers.";
         };
     }
 

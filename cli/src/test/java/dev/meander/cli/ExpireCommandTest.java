@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
 import dev.meander.launch.LocalCluster;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,21 @@ class ExpireCommandTest {
     private static final Duration OUTAGE = Duration.ofSeconds(15);
 
     /** The machine in fact stays on. The command sees that, so the test goes past its check to change the items. */
+    @Test
+    void anItemOfAPromotedClusterIsDatedWithoutTheLeadOfItsVersion() {
+        Instant now = Instant.parse("2027-01-10T12:00:00Z");
+        long micros = now.toEpochMilli() * 1000;
+        long hourAgo = micros - HOUR.toMillis() * 1000;
+        long lead = KeptVersions.LEAD_MICROS;
+
+        for (long version : new long[] {hourAgo, hourAgo + lead, hourAgo + 2 * lead}) {
+            assertThat(Outages.writtenAt(version, micros + 2 * lead, now)).isEqualTo(now.minus(HOUR));
+        }
+        assertThat(Outages.writtenAt(hourAgo + lead * 3 / 4, micros + lead * 3 / 4, now))
+                .as("a clock that has leapt")
+                .isAfter(now);
+    }
+
     @Test
     void anOutageIsTakenOnceOffTheItemsFromBeforeIt(@TempDir Path dir) throws InterruptedException {
         LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of());

@@ -60,6 +60,7 @@ import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainReply;
 import dev.meander.wire.DrainRequest;
+import dev.meander.wire.Drop;
 import dev.meander.wire.LayoutRequest;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
@@ -78,6 +79,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -409,16 +411,23 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> dropLayer(String layer) {
         return checked(() -> {
             Checks.layer(layer);
-            return call(
-                    (scope, done) -> new LayerDrop(scope.onBehalfOf(source), loops, layer, 0, done::accept).start());
+            return call((scope, done) -> new LayerDrop(
+                            scope.onBehalfOf(source), loops, Drop.newBuilder().setLayer(layer), done::accept)
+                    .start());
         });
     }
 
     /** While a layer is protected, each drop of it fails with {@code CONFLICT}. One that has already begun goes on. */
     public CompletableFuture<Boolean> setProtected(String layer, boolean protects) {
+        return setProtectedAs(0, layer, protects);
+    }
+
+    /** For Meander's own modules: likewise, but it fails with {@code CONFLICT} unless the restore or mirror of this number is open. */
+    public CompletableFuture<Boolean> setProtectedAs(long restore, String layer, boolean protects) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) -> new PolicyCall(scope, layer, done).set(protects));
+            return call((scope, done) ->
+                    sinceVersion6(scope, restore, number -> new PolicyCall(scope, layer, done).set(protects, number)));
         });
     }
 
@@ -436,17 +445,28 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Likewise, but only those of this layer, unless that is empty. */
     public CompletableFuture<Long> beginRestore(long number, String layer) {
-        return fence(BeginRestore.newBuilder().setNumber(number).setLayer(layer).build());
+        BeginRestore.Builder step = BeginRestore.newBuilder().setNumber(number).setLayer(layer);
+        return clusterVersion()
+                .thenCompose(version -> fence(step.setLoads(version >= Protocol.SINCE_0_8), Span.HOMES))
+                .thenCompose(homes -> fence(step, Span.GROUND));
+    }
+
+    /** For Meander's own modules: the first half of that, for a restore that may yet give way. It waits for the drops that have begun. */
+    public CompletableFuture<Long> closeHomes(long number, String layer) {
+        return fence(BeginRestore.newBuilder().setNumber(number).setLayer(layer), Span.HOMES);
     }
 
     /** For {@code meander promote} only: from now on every range refuses the mirror of this number, and takes everybody else's writes. */
     public CompletableFuture<Long> endMirror(long number) {
-        return fence(BeginRestore.newBuilder().setNumber(number).setEnds(true).build());
+        BeginRestore.Builder step = BeginRestore.newBuilder().setNumber(number).setEnds(true);
+        return fence(step, Span.GROUND).thenCompose(ground -> fence(step, Span.HOMES));
     }
 
-    /** For {@code meander mirror} only: a drop by the mirror of this number. It deletes nothing once another has taken over. */
-    public CompletableFuture<Long> dropAsMirror(String layer, long number) {
-        return call((scope, done) -> new LayerDrop(scope, loops, layer, number, done::accept).start());
+    /** For {@code meander mirror} only: a drop by the mirror of this number, which had this cut in its source. It deletes nothing once another has taken over. */
+    public CompletableFuture<Long> dropAsMirror(String layer, long number, long cut) {
+        Drop.Builder drop = Drop.newBuilder().setLayer(layer).setRestore(number);
+        return call((scope, done) -> sinceVersion6(
+                scope, cut, kept -> new LayerDrop(scope, loops, drop.setKeptVersion(kept), done::accept).start()));
     }
 
     /** For Meander's own modules. */
@@ -483,13 +503,21 @@ public final class AsyncClient implements AutoCloseable {
         return call((scope, done) -> new AwaitMap(scope, () -> done.accept(scope.cluster.map.lastRecovery())).resume());
     }
 
-    private CompletableFuture<Long> fence(BeginRestore step) {
-        return call((scope, done) -> new RestoreStart(scope, step, () -> done.accept(step.getNumber())).start());
+    private CompletableFuture<Long> fence(BeginRestore.Builder step, Span keys) {
+        return call((scope, done) ->
+                new RestoreStart(scope, step.build(), keys, () -> done.accept(step.getNumber())).start());
+    }
+
+    /** Gives the value of a field that only cluster version {@link Protocol#SINCE_0_8} knows, or else 0. */
+    private static void sinceVersion6(Scope scope, long value, LongConsumer then) {
+        AwaitMap.forVersion(
+                scope, () -> then.accept(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_8 ? value : 0));
     }
 
     /** For {@code meander restore} only: drops its layer, unless the {@linkplain Write#restoring restore of this number} has ended and the layer may be a later one's. */
     public CompletableFuture<Long> endRestore(long number) {
-        return call((scope, done) -> new LayerDrop(scope, loops, LayerNames.RESTORE, number, done::accept).start());
+        Drop.Builder drop = Drop.newBuilder().setLayer(LayerNames.RESTORE).setRestore(number);
+        return call((scope, done) -> new LayerDrop(scope, loops, drop, done::accept).start());
     }
 
     /**
@@ -531,19 +559,21 @@ public final class AsyncClient implements AutoCloseable {
      * limit while the build gets on, and the servers finish that whatever becomes of this call.
      */
     public CompletableFuture<Void> createIndex(String layer, String field) {
-        return changeIndex(layer, field, false).thenAccept(existed -> {});
+        return changeIndexAs(0, layer, field, false).thenAccept(existed -> {});
     }
 
     /** Removes the index with its entries, and gives whether there was one. */
     public CompletableFuture<Boolean> dropIndex(String layer, String field) {
-        return changeIndex(layer, field, true);
+        return changeIndexAs(0, layer, field, true);
     }
 
-    private CompletableFuture<Boolean> changeIndex(String layer, String field, boolean removes) {
+    /** For Meander's own modules: either of those, as {@link #setProtectedAs}. */
+    public CompletableFuture<Boolean> changeIndexAs(long restore, String layer, String field, boolean removes) {
         return checked(() -> {
             Checks.layer(layer);
             Checks.field(field);
-            return call((scope, done) -> new IndexCall(scope, layer, field, removes, done).start());
+            return call((scope, done) -> sinceVersion6(
+                    scope, restore, number -> new IndexCall(scope, layer, field, removes, number, done).start()));
         });
     }
 

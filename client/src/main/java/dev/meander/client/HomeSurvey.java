@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param clock the latest of the version clocks
  * @param settled whether the ground has followed every change
  * @param standby whether any home takes only a mirror's writes
+ * @param whollyStandby whether all do
  * @param epoch that of the latest recovery of any of them
  * @param cuts by layer: the version up to which a drop that is under way deletes it
  * @param clusterMillis as an export has it: counted from this cluster time, no item has less time left than its home gives it
@@ -24,6 +25,7 @@ public record HomeSurvey(
         long clock,
         boolean settled,
         boolean standby,
+        boolean whollyStandby,
         SortedSet<String> protectedLayers,
         long epoch,
         SortedMap<String, Long> cuts,
@@ -37,6 +39,7 @@ public record HomeSurvey(
                 homes.stream().mapToLong(LocateReply::getClock).max().orElse(0),
                 homes.stream().allMatch(home -> home.getSettled() == home.getHighest()),
                 homes.stream().anyMatch(LocateReply::getStandby),
+                homes.stream().allMatch(LocateReply::getStandby),
                 ImmutableSortedSet.copyOf(homes.stream()
                         .flatMap(home -> home.getProtectedLayersList().stream())
                         .toList()),

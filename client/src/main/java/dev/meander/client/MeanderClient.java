@@ -244,6 +244,11 @@ public final class MeanderClient implements AutoCloseable {
         await(() -> async.beginRestore(number, layer));
     }
 
+    /** See {@link AsyncClient#closeHomes}. */
+    public void closeHomes(long number, String layer) {
+        await(() -> async.closeHomes(number, layer));
+    }
+
     /** See {@link AsyncClient#countRestored}. */
     public long countRestored(String layer) {
         return await(() -> async.countRestored(layer));

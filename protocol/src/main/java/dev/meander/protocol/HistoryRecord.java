@@ -19,7 +19,8 @@ import java.util.List;
  *
  * <p>A record is, little-endian: its length (4 bytes), time (8), version (8), key (16), two numbers that depend on its
  * kind (16), its kind (1), the length of the layer (1), the layer, and for an item a {@link Rows row}. From cluster version 5 on a
- * change has its {@link #wallMicros wall time}: as the second of those numbers, or at the end of a drop.
+ * change has its {@link #wallMicros wall time}: as the second of those numbers, or at the end of a drop. From version 6 on, the
+ * {@link #shownVersion kept version} of a mirror's drop comes just before that.
  */
 public final class HistoryRecord {
     /** Stored by ordinal. */
@@ -92,18 +93,29 @@ public final class HistoryRecord {
                 withoutValue(row));
     }
 
-    public static HistoryRecord erasure(long time, long cell, ItemName name, byte[] row, long cut, long wallMicros) {
-        return of(Kind.ERASE, time, cut, name.groundKey(cell), 0, wallMicros, name.bytes(), withoutValue(row));
+    public static HistoryRecord erasure(
+            long time, long cell, ItemName name, byte[] row, long cut, long kept, long wallMicros) {
+        return of(Kind.ERASE, time, cut, name.groundKey(cell), kept, wallMicros, name.bytes(), withoutValue(row));
     }
 
     public static HistoryRecord drop(
-            long time, Span span, String layer, long cut, boolean foundItems, long wallMicros) {
+            long time, Span span, String layer, long cut, long kept, boolean foundItems, long wallMicros) {
         Key end = span.end();
-        byte[] rest = new byte[(foundItems ? 0 : 1) + (wallMicros == 0 ? 0 : Long.BYTES)];
+        byte[] rest =
+                new byte[(foundItems ? 0 : 1) + (wallMicros == 0 ? 0 : Long.BYTES) + (kept == 0 ? 0 : Long.BYTES)];
         if (wallMicros != 0) {
             LONG.set(rest, rest.length - Long.BYTES, wallMicros);
         }
+        if (kept != 0) {
+            LONG.set(rest, rest.length - 2 * Long.BYTES, kept);
+        }
         return of(Kind.DROP, time, cut, span.start(), end.cell(), end.hash(), LayerNames.prefix(layer), rest);
+    }
+
+    /** One without a kept version. */
+    public static HistoryRecord drop(
+            long time, Span span, String layer, long cut, boolean foundItems, long wallMicros) {
+        return drop(time, span, layer, cut, 0, foundItems, wallMicros);
     }
 
     public static HistoryRecord breakOf(long time, Span span, long layerBits) {
@@ -180,8 +192,11 @@ public final class HistoryRecord {
             int attributes = row + Rows.headBytes(bytes, row) + Rows.valueBytes(bytes, row);
             return KeptVersions.shown(bytes, attributes, at + length(), version());
         }
-        if (kind() == Kind.DELETE && number(DETAILS_AT) != 0) {
+        if ((kind() == Kind.DELETE || kind() == Kind.ERASE) && number(DETAILS_AT) != 0) {
             return number(DETAILS_AT);
+        }
+        if (kind() == Kind.DROP && at + length() - rowAt() >= 2 * Long.BYTES) {
+            return number(length() - 2 * Long.BYTES);
         }
         return version();
     }

@@ -13,6 +13,7 @@ import dev.meander.geo.Position;
 import dev.meander.geo.Span;
 import dev.meander.wire.IndexTable;
 import dev.meander.wire.WireIndex;
+import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,20 @@ public final class IndexEntries {
             }
         }
         return null;
+    }
+
+    public static boolean hasSuspended(IndexTable table) {
+        return table.getIndexesList().stream().anyMatch(index -> index.getPhase() == WireIndex.Phase.SUSPENDED);
+    }
+
+    /** Whether this table shows that the index of this entry is being erased, or has been. It has every other with a number up to its revision. */
+    public static boolean isErased(IndexTable table, ItemName entry) {
+        String layer = entry.layer();
+        long number = new BigInteger(
+                        1, LETTERS.decode(layer.substring(prefixOfEntries(layer).length())))
+                .longValue();
+        WireIndex index = numbered(table, number);
+        return index == null ? number <= table.getRevision() : index.getPhase() == WireIndex.Phase.ERASING;
     }
 
     public static IndexTable later(IndexTable one, IndexTable other) {

@@ -25,10 +25,27 @@ public final class KeptVersions {
      */
     public static final long LEAD_MICROS = 3653 * 86_400_000_000L;
 
+    /** For clocks that differ. */
+    private static final long SLACK_MICROS = 60_000_000;
+
     /** The size of an entry without a deadline. */
     public static final int BYTES = 2 + Long.BYTES;
 
     private KeptVersions() {}
+
+    /**
+     * The part of a version clock's lead that standbys have added, one after another. It stays with a promoted cluster for good.
+     *
+     * @param aheadMicros of any time that is less than five years off
+     */
+    public static long leadIn(long aheadMicros) {
+        return Math.max(0, Math.round((double) aheadMicros / LEAD_MICROS)) * LEAD_MICROS;
+    }
+
+    /** Likewise, for a reading of the version clock less the wall clock's. What is left of that is below 0 only by as much as clocks differ. */
+    public static long leadBelow(long aheadMicros) {
+        return Math.max(0, Math.floorDiv(aheadMicros + SLACK_MICROS, LEAD_MICROS)) * LEAD_MICROS;
+    }
 
     /** The version to show for a row that has these attributes and this version. */
     public static long shown(byte[] attributes, int from, int to, long own) {

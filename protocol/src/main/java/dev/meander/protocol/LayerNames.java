@@ -17,6 +17,14 @@ public final class LayerNames {
 
     private LayerNames() {}
 
+    /** What to tell an operator whose cluster is closed, and has no {@link #RESTORE} to say by what. The layer is empty for all. */
+    public static String lostRestore(String layer) {
+        return (layer.isEmpty() ? "the cluster" : "the layer " + layer)
+                + " is closed by an unfinished restore whose record is gone, as after a recovery. It may hold only a part of the backup."
+                + " Drop the layer " + RESTORE + " and then " + (layer.isEmpty() ? "all others" : layer)
+                + ", and restore again";
+    }
+
     /** The bytes that the {@link ItemName}s of this layer start with, and no others. */
     public static byte[] prefix(String layer) {
         return ItemName.of(layer.getBytes(UTF_8), new byte[0]).bytes();

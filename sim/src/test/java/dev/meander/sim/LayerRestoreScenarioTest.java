@@ -12,10 +12,14 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
 import dev.meander.client.Watch;
 import dev.meander.client.Write;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.world.SimLoop;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
 import java.util.ArrayList;
@@ -98,6 +102,63 @@ class LayerRestoreScenarioTest {
         stage.cluster.await("a reply", 10, () -> !replies.isEmpty());
 
         assertThat(replies.getFirst().getFailure().getMessage()).contains("lockers answers no reads");
+    }
+
+    @Test
+    void noHomeTakesAWriteOfTheLayerWhileTheGroundHidesIt() {
+        Stage stage = new Stage(1, 6, Map.of());
+        List<Key> asked = new ArrayList<>();
+        long restore = DropScenarios.beginRestore(stage);
+        stage.cluster.network.setCensor(message -> {
+            if (message.hasBeginRestore()) {
+                asked.add(Wire.key(message.getBeginRestore().getKey()));
+            }
+            // No reply to these finds its call.
+            return message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE
+                    ? message.toBuilder().setCall(Integer.MAX_VALUE).build()
+                    : message;
+        });
+        call(stage, client -> client.beginRestore(restore, "lockers")).join();
+        assertThat(asked.stream().map(Span.GROUND::contains)).isSorted().contains(false, true);
+
+        Machine own = stage.leader(LayerNames.homeKey(LayerNames.RESTORE));
+        stage.lead(
+                Key.FIRST,
+                stage.cluster.holders(stage.cluster.rangeOf(Key.FIRST)).stream()
+                        .filter(machine -> !machine.equals(own))
+                        .findFirst()
+                        .orElseThrow());
+        CompletableFuture<Long> end = stage.client.client.endRestore(restore);
+        stage.world.runFor(SECONDS);
+        assertThat(end).isNotDone();
+        Write put = Write.put("lockers", "own", 1, 2, new byte[0]);
+        assertRefused(stage, client -> client.write(put));
+
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(10 * SECONDS);
+        call(stage, client -> client.write(put)).join();
+        assertThat(layersFound(stage, ALL)).containsExactly("lockers");
+    }
+
+    /** As when a recovery has lost its record, or another program has written over that. */
+    @Test
+    void noOtherRestoreReplacesOrEndsOneThatIsLoading() {
+        Stage stage = new Stage(1, 3, Map.of());
+        long replaced = DropScenarios.beginRestore(stage);
+        call(stage, client -> client.closeHomes(replaced, "fair")).join();
+        long restore = DropScenarios.beginRestore(stage);
+        call(stage, client -> client.beginRestore(restore, "lockers")).join();
+        restoreLocker(stage, 0, restore).join();
+
+        long other = DropScenarios.beginRestore(stage);
+        assertThat(call(stage, client -> client.closeHomes(other, "docks")).exceptionNow())
+                .hasMessageContaining("the layer lockers is closed by an unfinished restore");
+        assertThat(call(stage, client -> client.endRestore(other)).exceptionNow())
+                .hasMessageContaining("the layer lockers is closed by an unfinished restore");
+        assertRefused(stage, client -> client.count("lockers"));
+
+        call(stage, client -> client.dropLayer(LayerNames.RESTORE)).join();
+        assertThat(call(stage, client -> client.count("lockers")).join()).isOne();
     }
 
     private static void assertRefused(Stage stage, Function<AsyncClient, CompletableFuture<?>> request) {

@@ -190,7 +190,7 @@ class MirrorScenarioTest {
 
         Write late = Write.delete("bikes", bike(0).id()).mirrored(first, 1);
         assertThat(scene.standby.call(client -> client.write(late))).isCompletedExceptionally();
-        assertThat(scene.<Long>ask(client -> client.dropAsMirror("bikes", first)))
+        assertThat(scene.<Long>ask(client -> client.dropAsMirror("bikes", first, 1)))
                 .isZero();
         scene.assertEqual();
     }

@@ -29,16 +29,14 @@ public final class LayerDrop {
     /** The stamp that the drop must outdate. */
     private long doubt;
 
-    /** @param restore unless 0, the number of the only restore that the drop may end */
-    public LayerDrop(Scope scope, ClientLoops loops, String layer, long restore, LongConsumer onDeleted) {
+    /** @param drop has its layer, and perhaps the number of its restore or mirror and a kept version */
+    public LayerDrop(Scope scope, ClientLoops loops, Drop.Builder drop, LongConsumer onDeleted) {
         this.scope = scope;
         this.loops = loops;
-        this.restore = restore;
+        this.restore = drop.getRestore();
         this.onDeleted = onDeleted;
         this.doubt = scope.cluster.peers.stamps.highestDoubt();
-        this.last = DropReply.newBuilder()
-                .setDrop(Drop.newBuilder().setLayer(layer))
-                .build();
+        this.last = DropReply.newBuilder().setDrop(drop).build();
     }
 
     public void start() {

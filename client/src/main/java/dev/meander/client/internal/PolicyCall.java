@@ -18,13 +18,15 @@ public record PolicyCall(Scope scope, String layer, Consumer<Boolean> done) {
     }
 
     /** It logs a change even if there is none to make, which stops any earlier one that is still on its way. */
-    public void set(boolean protects) {
-        ask(PolicyRequest.newBuilder(), policy -> change(policy, protects));
+    public void set(boolean protects, long restore) {
+        ask(PolicyRequest.newBuilder(), policy -> change(policy, protects, restore));
     }
 
-    private void change(PolicyReply from, boolean protects) {
-        PolicyChange.Builder change =
-                PolicyChange.newBuilder().setProtects(protects).setRevision(from.getRevision());
+    private void change(PolicyReply from, boolean protects, long restore) {
+        PolicyChange.Builder change = PolicyChange.newBuilder()
+                .setProtects(protects)
+                .setRevision(from.getRevision())
+                .setRestore(restore);
         scope.reword(error -> error.code() == ErrorCode.UNAVAILABLE
                 ? Errors.onLoop(ErrorCode.OUTCOME_UNKNOWN, "the policy may or may not change: " + error.getMessage())
                 : error);
@@ -32,7 +34,7 @@ public record PolicyCall(Scope scope, String layer, Consumer<Boolean> done) {
             if (policy.getProtects() == protects) {
                 done.accept(protects);
             } else {
-                change(policy, protects);
+                change(policy, protects, restore);
             }
         });
     }

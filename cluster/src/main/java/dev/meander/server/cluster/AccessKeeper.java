@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.geo.Key;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.AccessGrant;
 import dev.meander.wire.AccessReply;
@@ -116,9 +117,10 @@ final class AccessKeeper {
                 host.confirmLead(give);
                 return;
             }
+            AccessTable.Builder next = request.getReplacement().toBuilder().setRevision(revision(1));
             host.propose(
                     Command.newBuilder()
-                            .setAccess(request.getReplacement().toBuilder().setRevision(revision(1))),
+                            .setAccess(host.version().current() < Protocol.SINCE_0_8 ? next.clearMirror() : next),
                     give);
         } else if (request.hasKnown()
                 && request.getKnown() == host.accessTable().getId()) {

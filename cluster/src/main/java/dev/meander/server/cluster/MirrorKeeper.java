@@ -32,7 +32,9 @@ final class MirrorKeeper {
         long now = host.clusterTime().millis();
         if (host.version().current() < Protocol.SINCE_0_8) {
             state.clearCompleteUntilClusterMs().getProgressBuilder().clearSourceEpoch();
+            step.clearFollows().clearRenumbers();
         } else {
+            step.setRenumbers(step.getKind() == MirrorStep.Kind.PROMOTE);
             state.setCompleteUntilClusterMs(now - Math.clamp(asked.getLagMs(), 0, now));
         }
         raiseClock(host);
@@ -63,7 +65,10 @@ final class MirrorKeeper {
 
     static void describe(Host host, ClusterStatus.Builder status) {
         MirrorState state = host.mirror();
-        if (state.getNumber() != 0 && !state.getPromoted()) {
+        // A recovery of this range forgets the mirror, so the others' word counts until a promotion.
+        if (state.getPromoted()) {
+            status.clearMirror();
+        } else if (state.getNumber() != 0) {
             long until = host.map().lastRecovery() > state.getEpoch()
                     ? 0
                     : state.getProgress().getCompleteUntilMs();

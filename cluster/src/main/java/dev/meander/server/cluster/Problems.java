@@ -54,6 +54,8 @@ final class Problems {
     private final List<Problem> problems = new ArrayList<>();
     private boolean inRestore;
     private String restoreLayer = "";
+    private boolean standby;
+    private boolean indexesSuspended;
 
     /** {@code disks} is by node id, and may leave out those that are confirmed. */
     Problems(Policy policy, List<ServerState> states, Detours detours, Map<Long, DiskState> disks) {
@@ -131,6 +133,8 @@ final class Problems {
             boolean findsNoLeader,
             long silenceNanos) {
         RangeDescriptor range = state.range();
+        standby |= state.load().getStandby();
+        indexesSuspended |= state.load().getIndexesSuspended();
         inRestore |= state.load().getInRestore();
         restoreLayer = state.load().getInRestore() ? state.load().getRestoreLayer() : restoreLayer;
         if (Barriers.isInForce(range)) {
@@ -255,7 +259,17 @@ final class Problems {
                 : "Bring back " + some(List.copyOf(names)) + ". If that cannot be done, run `meander recover`.";
     }
 
+    /** Whether any range takes only a mirror's writes. */
+    boolean isStandby() {
+        return standby;
+    }
+
     private void addRangeProblems(boolean tiled) {
+        if (indexesSuspended) {
+            problems.add(problem(
+                    "A recovery has taken the indexes out of service, so lookups fail.",
+                    "If none is running, run `meander recover` again."));
+        }
         if (inRestore) {
             problems.add(problem(
                     restoreLayer.isEmpty()

@@ -90,6 +90,9 @@ final class StatusReport {
                         problems.isUnheard(server, silenceNanos)));
             }
         }
+        if (problems.isStandby()) {
+            status.getMirrorBuilder().clear();
+        }
         boolean serving = view.accounted() && problems.allServe(view.splitOff());
         return finish().setCurrent(true)
                 .setPartial(!view.accounted())

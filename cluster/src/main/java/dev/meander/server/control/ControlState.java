@@ -78,7 +78,11 @@ public final class ControlState implements RangeState {
         if (command.hasClockLead()) {
             clockLead = command.getClockLead();
         } else if (command.hasAccess()) {
-            access = command.getAccess().getReplaces() == access.getId() ? command.getAccess() : access;
+            AccessTable next = command.getAccess();
+            boolean late = next.getMirror() != 0 && (next.getMirror() != mirror.getNumber() || mirror.getPromoted());
+            access = next.getReplaces() == access.getId() && !late
+                    ? next.toBuilder().clearMirror().build()
+                    : access;
         } else if (command.hasReader()) {
             NamedReader reader = command.getReader();
             readers.compute(reader.getName(), (_, _) -> reader.getRemove() ? null : reader);

@@ -16,7 +16,7 @@ final class MirrorSteps {
         MirrorState state = asked.getEpoch() > before.getEpoch() ? recovered(before, asked.getEpoch()) : before;
         boolean current = state.getNumber() != 0 && state.getNumber() == asked.getNumber();
         return switch (step.getKind()) {
-            case CLAIM -> claimed(state, asked);
+            case CLAIM -> step.hasFollows() && step.getFollows() != state.getNumber() ? state : claimed(state, asked);
             case SAVE ->
                 current && asked.getSaves() == state.getSaves() + 1
                         ? state.toBuilder()
@@ -30,7 +30,10 @@ final class MirrorSteps {
             case PROMOTE ->
                 state.toBuilder()
                         .setPromoted(true)
-                        .setNumber(Math.max(state.getNumber(), asked.getNumber()))
+                        .setNumber(
+                                step.getRenumbers()
+                                        ? nextEven(state, asked)
+                                        : Math.max(state.getNumber(), asked.getNumber()))
                         .build();
             case READ, UNRECOGNIZED -> state;
         };
@@ -47,12 +50,16 @@ final class MirrorSteps {
                 .build();
     }
 
+    private static long nextEven(MirrorState state, MirrorState asked) {
+        return (Math.max(state.getNumber(), asked.getNumber()) + 2) & ~1L;
+    }
+
     private static MirrorState claimed(MirrorState state, MirrorState asked) {
         if ((state.getSource() != 0 && state.getSource() != asked.getSource())
                 || state.getClaim() == asked.getClaim()) {
             return state;
         }
-        long even = (Math.max(state.getNumber(), asked.getNumber()) + 2) & ~1L;
+        long even = nextEven(state, asked);
         return state.toBuilder()
                 .setSource(asked.getSource())
                 .setClaim(asked.getClaim())

@@ -220,7 +220,8 @@ final class DropRun {
         own = own.toBuilder()
                 .setRun(services.loop().random().nextLong(1, Long.MAX_VALUE))
                 .build();
-        atOwnHome(step(CLOSE).setFence(fence), this::close, _ -> stop());
+        DropStep.Builder first = step(CLOSE).setFence(fence);
+        atOwnHome(home.logsNumbers() ? first.setRestore(home.restore()) : first, this::close, _ -> stop());
     }
 
     private void close() {
@@ -271,7 +272,7 @@ final class DropRun {
                 .setDrop(own.getDrop())
                 .setRun(own.getRun())
                 .setVersion(own.getVersion())
-                .setEndsRestore(home.layer().equals(LayerNames.RESTORE));
+                .setEndsRestore(home.layer().equals(LayerNames.RESTORE) && !home.logsNumbers());
     }
 
     /** Each range learns how far the own home's disks have got, and the own home how far each range's have. */

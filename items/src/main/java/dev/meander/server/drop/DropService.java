@@ -50,6 +50,7 @@ public final class DropService {
     private final OwnerCalls calls;
     private final Version2Drops version2;
     private final IndexKeeper indexes;
+    private final PolicySpreader policies;
 
     /** By layer. */
     private final Map<String, DropRun> runs = new LinkedHashMap<>();
@@ -81,6 +82,7 @@ public final class DropService {
         this.calls = new OwnerCalls(services, this::handle);
         this.version2 = new Version2Drops(calls);
         this.indexes = new IndexKeeper(replicas, calls);
+        this.policies = new PolicySpreader(calls);
         this.remindedNanos = services.loop().nanos();
     }
 
@@ -149,6 +151,7 @@ public final class DropService {
 
     public void tick(long nowNanos) {
         indexes.tick();
+        policies.forgetEndedTerms();
         boolean remind = nowNanos - remindedNanos >= REMIND_NANOS;
         if (remind) {
             remindedNanos = nowNanos;
@@ -161,6 +164,7 @@ public final class DropService {
             if (leader == null || !replica.replicated()) {
                 continue;
             }
+            policies.spread(new LayerHome(services, replicas.rollback, replica, leader, "", 0));
             for (Cut cut : ((HomeState) replica.state()).cuts().underWay()) {
                 String layer = cut.getDrop().getLayer();
                 Key ownKey = LayerNames.homeKey(layer);
@@ -224,7 +228,11 @@ public final class DropService {
 
         Call(LayerHome home, Drop request, Consumer<Message.Builder> reply) {
             this.home = home;
-            this.drop = request.toBuilder().clearRestore().clearFence().build();
+            this.drop = request.toBuilder()
+                    .clearRestore()
+                    .clearFence()
+                    .setKeptVersion(home.isNumbered() ? request.getKeptVersion() : 0)
+                    .build();
             this.fence = request.getFence();
 
             this.reply = reply;
@@ -264,7 +272,7 @@ public final class DropService {
             if (refusal != null) {
                 fail(refusal);
             } else {
-                answer(DropReply.newBuilder().setDrop(give(home.name(drop.getCaller()))));
+                answer(DropReply.newBuilder().setDrop(give(home.name(drop))));
             }
         }
 

@@ -114,6 +114,19 @@ record DropSteps(
             }
             return;
         }
+        if (step.getKind() == DropStep.Kind.POLICIES) {
+            // The parts of a split that is logged first are asked next.
+            Runnable report = () -> answer.accept(
+                    DropStepReply.newBuilder().setSpan(Wire.of(replica.span())).build());
+            Command copy =
+                    Command.newBuilder().setPolicyCopy(step.getPolicies()).build();
+            if (!((HomeState) replica.state()).cuts().policies.copies.wouldChange(step.getPolicies())) {
+                report.run();
+            } else if (!leader.propose(copy, _ -> report.run(), lost)) {
+                lost.run();
+            }
+            return;
+        }
         // A step that waits for the ground is asked about again and again, which needs no entry.
         DropStepReply known = report(replica, step);
         boolean repeat = switch (step.getKind()) {
@@ -126,11 +139,13 @@ record DropSteps(
             return;
         }
         boolean leavesRows = step.getKind() == DropStep.Kind.CLEAR && step.getRun() != 0;
-        Command command = Command.newBuilder()
-                .setDrop(step.toBuilder().setClock(services.clock().now()).setLeavesRows(leavesRows))
-                .build();
+        Command.Builder command = Command.newBuilder()
+                .setDrop(step.toBuilder().setClock(services.clock().now()).setLeavesRows(leavesRows));
+        if (step.getKind() == DropStep.Kind.ERASE && step.getDrop().getKeptVersion() != 0) {
+            command.getHistoryBuilder().setKeptVersion(step.getDrop().getKeptVersion());
+        }
         leader.addHearsay(request.getDisksList());
-        if (!leader.propose(command, result -> answer.accept((DropStepReply) requireNonNull(result)), lost)) {
+        if (!leader.propose(command.build(), result -> answer.accept((DropStepReply) requireNonNull(result)), lost)) {
             lost.run();
         }
     }

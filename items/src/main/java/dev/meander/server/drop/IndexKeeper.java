@@ -106,6 +106,10 @@ final class IndexKeeper {
         if (home == null || obstacle != null) {
             return obstacle;
         }
+        Failure late = home.whyNotOpen(change.getRestore());
+        if (late != null) {
+            return late;
+        }
         IndexTable table = home.state().indexes().table();
         List<WireIndex> wanted =
                 table.getIndexesList().stream().filter(IndexEntries::isWanted).toList();
@@ -117,16 +121,21 @@ final class IndexKeeper {
         if (table.getRevision() != change.getRevision()) {
             then.run();
         } else if (present != null) {
-            log(home, present, change.getRemoves() ? inPhase(present, Phase.CLOSING) : present, then);
+            log(
+                    home,
+                    present,
+                    change.getRemoves() ? inPhase(present, Phase.CLOSING) : present,
+                    change.getRestore(),
+                    then);
         } else if (change.getRemoves()) {
             // The new revision stops any earlier change that is still on its way.
-            log(home, null, null, then);
+            log(home, null, null, change.getRestore(), then);
         } else if (wanted.size() >= IndexEntries.MAX_INDEXES) {
             return Wire.failure(
                     Failure.Code.TOO_LARGE, "a cluster has at most " + IndexEntries.MAX_INDEXES + " indexes");
         } else {
             WireIndex.Builder index = WireIndex.newBuilder().setLayer(layer).setField(change.getField());
-            log(home, null, index.setNumber(nextRevision(table)).build(), then);
+            log(home, null, index.setNumber(nextRevision(table)).build(), change.getRestore(), then);
         }
         return null;
     }
@@ -137,14 +146,15 @@ final class IndexKeeper {
     }
 
     /** Replaces an index, unless another change is logged first. */
-    private void log(LayerHome home, @Nullable WireIndex old, @Nullable WireIndex next, Runnable then) {
+    private void log(LayerHome home, @Nullable WireIndex old, @Nullable WireIndex next, long restore, Runnable then) {
         IndexTable table = home.state().indexes().table();
         List<WireIndex> indexes = new ArrayList<>(table.getIndexesList());
         indexes.remove(old);
         if (next != null) {
             indexes.add(next);
         }
-        IndexUpdate.Builder update = IndexUpdate.newBuilder().setReplaces(table.getRevision());
+        IndexUpdate.Builder update =
+                IndexUpdate.newBuilder().setReplaces(table.getRevision()).setRestore(restore);
         update.getTableBuilder().setRevision(nextRevision(table)).addAllIndexes(indexes);
         Runnable after = () -> services.loop().execute(() -> {
             then.run();
@@ -213,13 +223,15 @@ final class IndexKeeper {
                         .setKind(DropStep.Kind.INDEXES)
                         .setIndexes(indexes().table());
                 boolean forHomes = index.getPhase() == Phase.BUILDING || index.getPhase() == Phase.ERASING;
+                // The ground takes no further entry once it has been told of the erasure.
+                Runnable erase = () -> run(IndexEntries.AREA, tell, this::erase);
                 run(
                         forHomes ? Span.HOMES : IndexEntries.AREA,
                         tell,
-                        index.getPhase() == Phase.ERASING ? this::erase : this::finish);
+                        index.getPhase() == Phase.ERASING ? erase : this::finish);
             } else if (finished && !logging && home.leader().obstacle() == null) {
                 logging = true;
-                log(home, index, next(), () -> logging = false);
+                log(home, index, next(), 0, () -> logging = false);
             }
         }
 

@@ -3,13 +3,13 @@ package dev.meander.server.drop;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
-import dev.meander.server.range.state.RestoreFence;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.wire.Command;
@@ -39,12 +39,13 @@ record LayerHome(
     }
 
     /** A new drop. Its stamp is above that of every drop whose cut is chosen. */
-    Drop name(long caller) {
+    Drop name(Drop asked) {
         return Drop.newBuilder()
                 .setLayer(layer)
                 .setId(services.loop().random().nextLong())
                 .setStamp(nextStamp())
-                .setCaller(caller)
+                .setCaller(asked.getCaller())
+                .setKeptVersion(asked.getKeptVersion())
                 .setCloses(isUpgraded())
                 .build();
     }
@@ -74,7 +75,7 @@ record LayerHome(
 
     @Nullable
     Failure whyProtected() {
-        return cuts().policies.protects(layer)
+        return cuts().policies.protects(layer) && !isNumbered()
                 ? Wire.failure(
                         Failure.Code.CONFLICT,
                         "the layer " + layer + " is protected from drops; lift that in its policy first")
@@ -85,7 +86,25 @@ record LayerHome(
     @Nullable
     Failure whyPaused() {
         Failure barrier = Barriers.whyPaused(replica.descriptor());
-        return barrier != null ? barrier : RestoreFence.whyNoDrop(layer, restore, state());
+        return barrier != null ? barrier : state().restoreFence().whyNoDrop(layer, restore);
+    }
+
+    /** Whether the number of a restore may be logged with its drops, policies and indexes. */
+    boolean logsNumbers() {
+        return services.version().current() >= Protocol.SINCE_0_8;
+    }
+
+    /** Whether the caller's drop is logged as a restore's or a mirror's. */
+    boolean isNumbered() {
+        return restore != 0 && logsNumbers();
+    }
+
+    /** Why no change of a policy or an index can be logged under this number, or null. It is tested again when it is applied. */
+    @Nullable
+    Failure whyNotOpen(long number) {
+        return number != 0 && !logsNumbers()
+                ? Wire.failure(Failure.Code.UNAVAILABLE, "this server has yet to hear of the cluster's upgrade")
+                : state().restoreFence().whyNotOpen(number);
     }
 
     /** Whether another drop has ended that restore, so that this one would end a later. */

@@ -43,7 +43,8 @@ record PolicyCall(LayerHome home, PolicyRequest request, Consumer<Message.Builde
                     Failure.Code.TOO_LARGE,
                     "a home keeps at most " + LayerPolicies.MAX_PROTECTED + " protected layers");
         }
-        return home.leader().obstacle();
+        Failure late = home.whyNotOpen(request.getChange().getRestore());
+        return late != null ? late : home.leader().obstacle();
     }
 
     /** Null has the client look for the layer's home again. */

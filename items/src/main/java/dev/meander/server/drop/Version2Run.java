@@ -248,7 +248,7 @@ final class Version2Run {
     private Message.Builder progress() {
         if (overtaken) {
             // Only a caller that still waits goes on under the new name.
-            Drop again = home.name(0);
+            Drop again = home.name(Drop.getDefaultInstance());
             reservations.reserve(again, home.leader());
             return Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(again));
         }

@@ -5,6 +5,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
@@ -48,17 +49,21 @@ public record RestoreService(Services services, Replicas replicas) {
                 refuse.accept(replicas.notHere(key));
             }
         };
-        Command command = Command.newBuilder()
-                .setRestore(
-                        request.getEnds()
-                                ? RestoreStep.newBuilder().setEnded(request.getNumber())
-                                : RestoreStep.newBuilder()
-                                        .setBegun(request.getNumber())
-                                        .setLayer(request.getLayer()))
-                .build();
+        Command command = Command.newBuilder().setRestore(stepOf(request)).build();
         if (leader == null || obstacle != null || !leader.propose(command, complete, lost)) {
             lost.run();
         }
+    }
+
+    private RestoreStep.Builder stepOf(BeginRestore request) {
+        if (request.getEnds()) {
+            return RestoreStep.newBuilder().setEnded(request.getNumber());
+        }
+        return RestoreStep.newBuilder()
+                .setBegun(request.getNumber())
+                .setLayer(request.getLayer())
+                .setEnded(request.getLoads() ? request.getNumber() - 1 : 0)
+                .setYields(services.version().current() >= Protocol.SINCE_0_8);
     }
 
     /** No drop begins from now on, but an earlier one may have yet to cut. */

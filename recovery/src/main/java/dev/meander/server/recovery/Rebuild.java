@@ -13,21 +13,23 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
 import dev.meander.server.range.state.RangeState;
+import dev.meander.server.range.state.RestoreFence;
 import dev.meander.server.shape.Piece;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Place;
+import dev.meander.wire.PolicyRequest;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +41,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,15 +129,31 @@ final class Rebuild {
             return;
         }
         load(records.iterator(), () -> {
-            // The rows' deadlines are in the home's time.
-            RangeMeta onlyTime = RangeMeta.newBuilder()
-                    .setTime(records.getFirst().getMeta().getTime())
-                    .build();
             metas = partial
-                    ? Collections.nCopies(wanted.size(), onlyTime)
+                    ? wanted.stream().map(this::ofPartialHome).toList()
                     : replayOn(dropsInHome ? held.copyOf(Span.ALL) : held).run(tail, wanted);
             opened.accept(this);
         });
+    }
+
+    /** What does not rest on its rows. Their deadlines are in its time. A layer that its tail may have protected is protected. */
+    private RangeMeta ofPartialHome(Span keys) {
+        RangeMeta saved = records.getFirst().getMeta();
+        Stream<String> protectedSince = tail.commands().stream()
+                .map(Command::getPolicy)
+                .filter(policy -> policy.getChange().getProtects())
+                .map(PolicyRequest::getLayer);
+        return new RestoreFence(saved)
+                .describe(RangeMeta.newBuilder())
+                .setTime(saved.getTime())
+                .addAllProtectedLayers(Stream.concat(saved.getProtectedLayersList().stream(), protectedSince)
+                        .filter(layer -> keys.contains(LayerNames.homeKey(layer)))
+                        .distinct()
+                        .toList())
+                .setPolicyRevision(saved.getPolicyRevision())
+                .addAllPolicyCopies(saved.getPolicyCopiesList())
+                .setIndexes(saved.getIndexes())
+                .build();
     }
 
     /** Of the wanted span with this index, once all have been read. Its counts of items mean nothing. */

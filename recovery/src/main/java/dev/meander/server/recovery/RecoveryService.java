@@ -124,6 +124,7 @@ public final class RecoveryService {
                                 pong -> answer(RecoveryReply.newBuilder().setReached(pong.getCluster()), reply));
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
             case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
+            case INDEXES -> ifObeyed(request, reply, () -> leaders.handle(request, reply));
             case HOLD -> {
                 if (request.getHold()) {
                     ifObeyed(request, reply, () -> leaders.handle(request, reply));

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -194,7 +195,7 @@ final class Surveyor {
                 .setReads(reads.get())
                 .setTimeMs(timeMillis())
                 .addAllLags(services.clusterTime().lags.all())
-                .setClockLeadMs((services.clock().now() - services.loop().wallMicros()) / 1000)
+                .setClockLeadMs(clockLeadMicros() / 1000)
                 .setBelowReserve(!replicas.hasRoom())
                 .setNewestVersion(services.version().known.newest())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))
@@ -280,5 +281,11 @@ final class Surveyor {
             }
         }
         return found;
+    }
+
+    /** A standby's lead is no gain on the wall clock. */
+    private long clockLeadMicros() {
+        long ahead = services.clock().now() - services.loop().wallMicros();
+        return ahead - KeptVersions.leadBelow(ahead);
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Each method is safe to repeat.
  *
  * <p>It starts as a <em>claim</em>, which has loaded nothing and binds nobody. The claim becomes a restore only once the
- * cluster has been closed and then counted empty. Otherwise it is <em>withdrawn</em>, and its drop opens the cluster. Each
+ * homes have been closed and then counted empty. Otherwise it is <em>withdrawn</em>, and its drop opens the cluster. Each
  * step replaces the version that it has seen, so a process that stalls cannot act on what it saw before.
  */
 final class Ledger {
@@ -140,7 +140,7 @@ final class Ledger {
                 decide(ledger.version());
             } else if (number(own(ledger)) == 0) {
                 // 0.3.0 has begun it.
-                client.beginRestore(ledger.version());
+                client.closeHomes(ledger.version(), "");
                 saved(put(done(ledger), 0, ledger.version(), 0).ifVersion(ledger.version()));
             } else if (epoch(ledger) < lastRecovery()) {
                 saved(put(new BitSet(), 0, number(ledger), lastRecovery()).ifVersion(ledger.version()));
@@ -157,7 +157,7 @@ final class Ledger {
     private void decide(long claim) {
         boolean empty = hasOnlyLedger();
         if (empty) {
-            client.beginRestore(claim, layer);
+            client.closeHomes(claim, layer);
             empty = hasOnlyLedger();
         }
         saved((empty ? put(new BitSet(), 0, claim, lastRecovery()) : claim(false)).ifVersion(claim));
@@ -288,10 +288,7 @@ final class Ledger {
 
     /** Nothing then says which backup the items are of, so no run may add to them. */
     private MeanderException lost() {
-        return conflict(
-                "the cluster is closed by an unfinished restore whose record is gone, as after a recovery. It may hold"
-                        + " only a part of the backup. Drop the layer " + LAYER
-                        + " and then " + (layer.isEmpty() ? "all others" : layer) + ", and restore again");
+        return conflict(LayerNames.lostRestore(layer));
     }
 
     private MeanderException notEmpty(long items) {

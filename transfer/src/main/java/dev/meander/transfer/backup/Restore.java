@@ -111,12 +111,9 @@ public final class Restore {
             if (left.get() == 0) {
                 retry.run(() -> ledger.check(progress, backup.lasting()));
                 Layout.finish(client);
-                for (Definitions.Index index : backup.definitions().indexes()) {
-                    notes.accept("Building the index of " + index.layer() + " by " + index.field() + ".");
-                    retry.run(() -> client.createIndex(index.layer(), index.field()));
-                }
+                buildIndexes(client, retry, number);
                 for (String layer : backup.definitions().protectedLayers()) {
-                    retry.run(() -> client.setProtected(layer, true));
+                    retry.run(() -> Retry.await(client.async().setProtectedAs(number, layer, true)));
                 }
                 retry.run(() -> ledger.close(number));
             }
@@ -157,7 +154,19 @@ public final class Restore {
             tally.add(loader.saved() - found.sum());
             present.add(found.sum());
         });
+        if (isRenamed()) {
+            try (MeanderClient client = connect.get()) {
+                buildIndexes(client, new Retry(client.readMap(ClusterMap::serverCount)), 0);
+            }
+        }
         return present.sum();
+    }
+
+    private void buildIndexes(MeanderClient client, Retry retry, long number) throws IOException {
+        for (Definitions.Index index : backup.definitions().indexes()) {
+            notes.accept("Building the index of " + index.layer() + " by " + index.field() + ".");
+            retry.run(() -> Retry.await(client.async().changeIndexAs(number, index.layer(), index.field(), false)));
+        }
     }
 
     /**
@@ -200,7 +209,11 @@ public final class Restore {
 
     /** In another layer, the names of one part have any hash. */
     private int slices() {
-        return backup instanceof OneLayer one && !one.layer().equals(one.into()) ? 1 : backup.parts();
+        return isRenamed() ? 1 : backup.parts();
+    }
+
+    private boolean isRenamed() {
+        return backup instanceof OneLayer one && !one.layer().equals(one.into());
     }
 
     private void layOut(MeanderClient client, Sample sample) {

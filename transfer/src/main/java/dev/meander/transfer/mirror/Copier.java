@@ -45,8 +45,8 @@ final class Copier implements StreamReader.Sink {
         this.standby = standby;
         this.state = state;
         this.again = again;
-        this.applier = new PageApplier(calls, standby.client(), state.getNumber());
-        this.definitions = new DefinitionCopier(calls, source, standby, state.getNumber());
+        this.applier = new PageApplier(calls, standby.client(), state.getNumber(), again);
+        this.definitions = new DefinitionCopier(calls, source, standby, state.getNumber(), again);
     }
 
     void start(String reader, boolean hasItems) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.HomeSurvey;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.Protocol;
 import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Definitions.Index;
 import dev.meander.transfer.stream.PatientCalls;
@@ -29,11 +30,16 @@ final class DefinitionCopier {
     private final MirrorSource source;
     private final Standby standby;
     private final long number;
+
+    /** As in {@link PageApplier}. */
+    private final Runnable refused;
+
     private long grantsMillis;
     private long layersMillis;
     private long sourceClock;
 
-    DefinitionCopier(PatientCalls calls, MirrorSource source, Standby standby, long number) {
+    DefinitionCopier(PatientCalls calls, MirrorSource source, Standby standby, long number, Runnable refused) {
+        this.refused = refused;
         this.calls = calls;
         this.source = source;
         this.standby = standby;
@@ -72,7 +78,15 @@ final class DefinitionCopier {
                 // By the reply, and not by the next comparison: a standby whose clock is ahead ends a grant again at
                 // once.
                 make(
-                        () -> Definitions.replaceGrants(standby.client(), had, wanted, random),
+                        () -> standby.client()
+                                .clusterVersion()
+                                .thenCompose(version -> Definitions.replaceGrants(
+                                        standby.client(),
+                                        had,
+                                        wanted.toBuilder()
+                                                .setMirror(version < Protocol.SINCE_0_8 ? 0 : number)
+                                                .build(),
+                                        random)),
                         now -> (areAlike(wanted, now) ? copied : (Runnable) () -> copyGrants(same)).run());
             });
         });
@@ -112,15 +126,14 @@ final class DefinitionCopier {
         AsyncClient client = standby.client();
         List<Supplier<CompletableFuture<?>>> changes = new ArrayList<>();
         for (String layer : difference(wanted.protectedLayers(), had.protectedLayers())) {
-            changes.add(
-                    () -> client.setProtected(layer, wanted.protectedLayers().contains(layer)));
+            changes.add(() -> client.setProtectedAs(
+                    number, layer, wanted.protectedLayers().contains(layer)));
         }
         for (Index index : difference(had.indexes(), wanted.indexes())) {
             changes.add(() -> {
                 // The servers finish a build by themselves, and the next comparison shows whether it has begun.
-                var _ = wanted.indexes().contains(index)
-                        ? client.createIndex(index.layer(), index.field())
-                        : client.dropIndex(index.layer(), index.field());
+                var _ = client.changeIndexAs(
+                        number, index.layer(), index.field(), !wanted.indexes().contains(index));
                 return CompletableFuture.completedFuture(index);
             });
         }
@@ -134,13 +147,15 @@ final class DefinitionCopier {
     private void makeAll(Iterator<Supplier<CompletableFuture<?>>> changes, Runnable then) {
         if (changes.hasNext()) {
             Supplier<CompletableFuture<?>> change = changes.next();
-            make(() -> change.get().thenApply(_ -> true), _ -> makeAll(changes, then));
+            make(
+                    () -> Standby.isTaken(change.get()),
+                    taken -> (taken ? (Runnable) () -> makeAll(changes, then) : refused).run());
         } else {
             then.run();
         }
     }
 
-    /** No range refuses these to a mirror that has been replaced. So each attempt first asks whether it has been. */
+    /** Before cluster version 6, no range refuses these to a mirror that has been replaced. So each attempt first asks whether it has been. */
     private <T> void make(Supplier<CompletableFuture<T>> change, Consumer<T> then) {
         calls.call(
                 () -> standby.read().thenCompose(state -> {

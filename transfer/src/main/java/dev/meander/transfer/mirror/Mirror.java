@@ -7,6 +7,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.HomeSurvey;
 import dev.meander.client.MeanderException;
 import dev.meander.protocol.LayerNames;
+import dev.meander.transfer.Definitions;
 import dev.meander.transfer.stream.PatientCalls;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.MirrorProgress;
@@ -29,6 +30,9 @@ public final class Mirror {
     private long sourceEpoch = -1;
 
     private String reader = "";
+
+    /** The last that it has taken. Until its first, it takes over from any other. */
+    private long number = Long.MAX_VALUE;
 
     /** @param acceptedRecovery the epoch of a recovery of the source whose losses the standby is to share, or 0 */
     public Mirror(PatientCalls calls, AsyncClient source, AsyncClient standby, long acceptedRecovery) {
@@ -60,18 +64,19 @@ public final class Mirror {
         sourceId = from.getCluster();
         reader = "mirror-" + Long.toHexString(to.getCluster());
         calls.note("Mirroring, as the reader " + reader + ".");
-        calls.call(standby::read, state -> takeOver(state.getNumber()));
+        // Credentials that will not do must not end a mirror that works.
+        calls.call(() -> Definitions.readGrants(source), _ -> takeOver());
     }
 
     /** The first claim stops all earlier writes. The second has a number above every row that they have left. */
-    private void takeOver(long latest) {
+    private void takeOver() {
         calls.call(standby::read, found -> {
-            Standby.requireNoLater(found, latest);
+            Standby.requireNoLater(found, number);
             calls.call(source::lastRecovery, epoch -> {
                 MirrorSource from = sourceFor(found, epoch);
                 calls.call(source::survey, homes -> {
                     from.requireSound(homes);
-                    takeOver(from, homes.clock());
+                    takeOver(found, from, homes.clock());
                 });
             });
         });
@@ -89,19 +94,21 @@ public final class Mirror {
         return from;
     }
 
-    private void takeOver(MirrorSource from, long sourceClock) {
+    private void takeOver(MirrorState found, MirrorSource from, long sourceClock) {
         calls.call(standby.client()::survey, before -> {
-            if (before.items() > 0 && !before.standby()) {
+            if (before.items() > 0 && !before.whollyStandby()) {
                 throw notEmpty(before.items());
             }
             claim(
+                    found,
                     0,
                     sourceClock,
                     first -> awaitSettled(closed -> {
-                        if (closed.items() > 0 && !before.standby()) {
+                        if (closed.items() > 0 && !before.whollyStandby()) {
                             withdraw(first, closed.items());
                         } else {
                             claim(
+                                    first,
                                     closed.highestVersion(),
                                     sourceClock,
                                     second -> follow(from, second, closed.items() > 0));
@@ -110,18 +117,23 @@ public final class Mirror {
         });
     }
 
-    private void claim(long above, long sourceClock, Consumer<MirrorState> then) {
+    /** It is taken only directly after the state that has been seen, so a late copy of it ends no mirror. */
+    private void claim(MirrorState seen, long above, long sourceClock, Consumer<MirrorState> then) {
         MirrorState claim = MirrorState.newBuilder()
                 .setSource(sourceId)
                 .setClaim(calls.loop.random().nextLong() | 1)
                 .setNumber(above)
                 .setProgress(MirrorProgress.newBuilder().setSourceClock(sourceClock))
                 .build();
-        calls.call(() -> standby.take(Kind.CLAIM, claim), state -> {
-            if (!state.getPromoted() && state.getSource() != sourceId) {
+        calls.call(() -> standby.claim(seen, claim), state -> {
+            if (!state.getPromoted() && state.getSource() != 0 && state.getSource() != sourceId) {
                 throw new MeanderException(ErrorCode.CONFLICT, "the cluster is the standby of another");
             }
-            Standby.requireNoLater(state, state.getClaim() == claim.getClaim() ? state.getNumber() : 0);
+            if (state.getPromoted() || state.getClaim() != claim.getClaim()) {
+                takeOver();
+                return;
+            }
+            number = state.getNumber();
             calls.call(
                     () -> standby.client().beginRestore(state.getNumber(), LayerNames.MIRROR), _ -> then.accept(state));
         });
@@ -150,7 +162,7 @@ public final class Mirror {
         PatientCalls own = calls.part();
         Runnable again = () -> {
             own.ended().complete(null);
-            takeOver(state.getNumber());
+            takeOver();
         };
         new Copier(own, from, standby, state, again).start(reader, hasItems);
     }

@@ -1,11 +1,8 @@
 package dev.meander.transfer.mirror;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.meander.client.AsyncClient;
-import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
-import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.RecordPage;
 import dev.meander.client.Write;
@@ -24,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Writes to a standby, as the mirror of one number. For one loop. */
@@ -36,11 +34,14 @@ final class PageApplier {
     private final PatientCalls calls;
     private final AsyncClient standby;
     private final long number;
+    private final Runnable refused;
 
     /** By layer. Each range gives a record of a drop, and the layer has no change between the first and the last. */
     private final Map<String, Long> lastCuts = new HashMap<>();
 
-    PageApplier(PatientCalls calls, AsyncClient standby, long number) {
+    /** @param refused runs in place of any further step if the standby no longer takes that number */
+    PageApplier(PatientCalls calls, AsyncClient standby, long number, Runnable refused) {
+        this.refused = refused;
         this.calls = calls;
         this.standby = standby;
         this.number = number;
@@ -88,7 +89,7 @@ final class PageApplier {
             if (record.isOfItem()) {
                 last.put(record.name(), record);
             } else if (!Objects.equals(lastCuts.put(record.layer(), record.version()), record.version())) {
-                next = () -> calls.call(() -> drop(record.layer()), _ -> applyFrom(batch, rest, done));
+                next = () -> write(() -> drop(record), () -> applyFrom(batch, rest, done));
                 break;
             }
         }
@@ -100,13 +101,22 @@ final class PageApplier {
                 .sendMore();
     }
 
-    /** The source's policy allowed it then, whatever the standby's copy says now. */
-    private CompletableFuture<Long> drop(String layer) {
-        return standby.dropAsMirror(layer, number)
-                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof MeanderException error
-                                && error.code() == ErrorCode.CONFLICT
-                        ? standby.setProtected(layer, false).thenCompose(_ -> drop(layer))
-                        : CompletableFuture.failedFuture(failure));
+    private void write(Supplier<CompletableFuture<?>> call, Runnable then) {
+        calls.call(() -> Standby.isTaken(call.get()), taken -> (taken ? then : refused).run());
+    }
+
+    /** The source's policy allowed it then, whatever the standby's copy says now. Only from cluster version 6 on do the servers know that. */
+    private CompletableFuture<Long> drop(HistoryRecord record) {
+        Supplier<CompletableFuture<Long>> drop =
+                () -> standby.dropAsMirror(record.layer(), number, record.shownVersion());
+        return standby.clusterVersion()
+                .thenCompose(version -> version >= Protocol.SINCE_0_8
+                        ? drop.get()
+                        : Standby.isTaken(drop.get())
+                                .thenCompose(taken -> taken
+                                        ? CompletableFuture.completedFuture(null)
+                                        : standby.setProtected(record.layer(), false)
+                                                .thenCompose(_ -> drop.get())));
     }
 
     /** Made anew for each attempt, since a time to live counts from then. */
@@ -141,7 +151,7 @@ final class PageApplier {
 
         void sendMore() {
             for (; away < CALLS_AT_ONCE && unsent.hasNext(); away++) {
-                calls.call(new Call(unsent.next(), toWrite, ofSnapshot)::attempt, _ -> {
+                write(new Call(unsent.next(), toWrite, ofSnapshot)::attempt, () -> {
                     away--;
                     sendMore();
                 });

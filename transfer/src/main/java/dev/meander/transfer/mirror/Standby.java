@@ -1,8 +1,11 @@
 package dev.meander.transfer.mirror;
 
+import com.google.common.base.Throwables;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.MirrorProgress;
@@ -22,6 +25,12 @@ public record Standby(AsyncClient client) {
                 .thenApply(ControlReply::getMirror);
     }
 
+    CompletableFuture<MirrorState> claim(MirrorState seen, MirrorState claim) {
+        MirrorStep.Builder step = MirrorStep.newBuilder().setKind(Kind.CLAIM).setState(claim);
+        return client.clusterVersion()
+                .thenCompose(version -> take(version < Protocol.SINCE_0_8 ? step : step.setFollows(seen.getNumber())));
+    }
+
     CompletableFuture<MirrorState> read() {
         return take(Kind.READ, MirrorState.getDefaultInstance());
     }
@@ -39,11 +48,25 @@ public record Standby(AsyncClient client) {
                 }));
     }
 
-    /** Makes it an ordinary cluster, and says how far it had come. */
+    /** Makes it an ordinary cluster, and says how far it had come. No home opens before all have ended the mirror's drops, and refuse more. */
     public CompletableFuture<MirrorProgress> promote() {
         return progress()
                 .thenCompose(_ -> take(Kind.PROMOTE, MirrorState.getDefaultInstance()))
-                .thenCompose(state -> client.endMirror(state.getNumber()).thenApply(_ -> state.getProgress()));
+                .thenCompose(state -> {
+                    // An even number keeps reads open. It is refused only if an earlier run has got past this step.
+                    return isTaken(client.closeHomes(state.getNumber() & ~1L, LayerNames.MIRROR))
+                            .thenCompose(_ -> client.endMirror(state.getNumber()))
+                            .thenApply(_ -> state.getProgress());
+                });
+    }
+
+    /** False if the standby has refused the number under which the call was made. */
+    static CompletableFuture<Boolean> isTaken(CompletableFuture<?> call) {
+        return call.thenApply(_ -> true)
+                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof MeanderException error
+                                && error.code() == ErrorCode.CONFLICT
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Ends the mirror of this number if a promotion or another process has come after it. */

@@ -215,8 +215,8 @@ final class PageBuilder {
             int kept = feed.layers().size() == 1 ? 0 : REMEMBERED_DROPS - 1;
             List<Long> recent = List.copyOf(given.subList(Math.max(0, given.size() - kept), given.size()));
             position.clearDrops().addAllDrops(recent).addDrops(drop);
-            changes.add(
-                    new ItemChange(Op.DROP, record.layer(), "", record.version(), null, instant(record.wallMicros())));
+            changes.add(new ItemChange(
+                    Op.DROP, record.layer(), "", record.shownVersion(), null, instant(record.wallMicros())));
         }
     }
 }

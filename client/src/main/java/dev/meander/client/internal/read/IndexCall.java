@@ -23,6 +23,7 @@ public final class IndexCall {
     private final String layer;
     private final String field;
     private final boolean removes;
+    private final long restore;
     private final Consumer<Boolean> done;
     private long pauseNanos = FIRST_PAUSE_NANOS;
 
@@ -33,11 +34,12 @@ public final class IndexCall {
     private boolean begun;
 
     /** @param done hears, of a removal, whether there was such an index */
-    public IndexCall(Scope scope, String layer, String field, boolean removes, Consumer<Boolean> done) {
+    public IndexCall(Scope scope, String layer, String field, boolean removes, long restore, Consumer<Boolean> done) {
         this.scope = scope;
         this.layer = layer;
         this.field = field;
         this.removes = removes;
+        this.restore = restore;
         this.done = done;
     }
 
@@ -89,6 +91,7 @@ public final class IndexCall {
                     .setChange(IndexChange.newBuilder()
                             .setField(field)
                             .setRemoves(removes)
+                            .setRestore(restore)
                             .setRevision(reply.getTable().getRevision())));
         } else if (!removes && !wanted) {
             scope.fail(Errors.onLoop(ErrorCode.CONFLICT, "the index has been removed while it was being built"));

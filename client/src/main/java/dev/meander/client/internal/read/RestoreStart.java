@@ -10,7 +10,7 @@ import dev.meander.wire.LocateReply;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 
-/** Has every ground range and home log that a restore has begun, however they split or merge meanwhile. */
+/** Has every range of some keys log that a restore has begun or ended, however they split or merge meanwhile. */
 public final class RestoreStart {
     private static final int MAX_ASKS = 64;
 
@@ -21,11 +21,11 @@ public final class RestoreStart {
     private int asks;
 
     /** @param step lacks only the key */
-    public RestoreStart(Scope scope, BeginRestore step, Runnable onEnd) {
+    public RestoreStart(Scope scope, BeginRestore step, Span keys, Runnable onEnd) {
         this.scope = scope;
         this.step = step;
         this.onEnd = onEnd;
-        this.unasked = new ArrayDeque<>(HomeTour.cut(new Span(Key.FIRST, Key.CONTROL), scope.cluster.map));
+        this.unasked = new ArrayDeque<>(HomeTour.cut(keys, scope.cluster.map));
     }
 
     public void start() {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.IndexGuard;
 import dev.meander.protocol.ItemName;
+import dev.meander.server.range.state.RestoreFence;
 import dev.meander.wire.IndexTable;
 import dev.meander.wire.IndexUpdate;
 import dev.meander.wire.RangeMeta;
@@ -43,8 +44,9 @@ public final class FieldIndexes {
         return IndexEntries.numbered(table, number);
     }
 
-    void apply(IndexUpdate update) {
-        if (!update.hasReplaces() || update.getReplaces() == table.getRevision()) {
+    void apply(IndexUpdate update, RestoreFence fence) {
+        if ((!update.hasReplaces() || update.getReplaces() == table.getRevision())
+                && fence.whyNotOpen(update.getRestore()) == null) {
             take(update.getTable());
         }
     }

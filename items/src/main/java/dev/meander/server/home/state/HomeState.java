@@ -9,6 +9,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.protocol.WriteRecord;
@@ -360,10 +361,14 @@ public final class HomeState implements RangeState {
             return null;
         }
         if (command.hasPolicy()) {
-            return cuts.policies.apply(command.getPolicy(), span);
+            return cuts.policies.apply(command.getPolicy(), span, fence);
+        }
+        if (command.hasPolicyCopy()) {
+            cuts.policies.copies.take(command.getPolicyCopy());
+            return null;
         }
         if (command.hasIndexes()) {
-            indexes.apply(command.getIndexes());
+            indexes.apply(command.getIndexes(), fence);
             return null;
         }
         if (command.hasRestore()) {
@@ -387,7 +392,7 @@ public final class HomeState implements RangeState {
         }
         batch.getDonePackedList().forEach(pending::removePacked);
         if (batch.hasInsert()) {
-            return insert(batch.getInsert(), batch.getClock(), changes);
+            return insert(batch, changes);
         }
         if (batch.hasMend()) {
             mend(batch.getMend(), changes);
@@ -427,6 +432,10 @@ public final class HomeState implements RangeState {
 
     private @Nullable Failure take(RestoreStep step, Changes changes) {
         boolean wasStandby = fence.isMirror();
+        if (step.getYields() && step.getBegun() > cuts.upTo(LayerNames.RESTORE)) {
+            // The next restore could claim the cluster only once the ground had opened.
+            fence.endUpTo(cuts.upTo(LayerNames.RESTORE));
+        }
         Failure refusal = fence.take(step);
         if (wasStandby || fence.isMirror()) {
             // Clocks may lag, and a mirror's number is above all versions that came before it, here or in its source.
@@ -442,6 +451,9 @@ public final class HomeState implements RangeState {
     private void take(DropStep step, Changes changes) {
         layerFences.met(step.getDrop().getCaller(), highestVersion);
         if (step.hasOwnHome() && !Wire.span(step.getOwnHome()).equals(span)) {
+            return;
+        }
+        if (step.hasRestore() && fence.whyNoDrop(step.getDrop().getLayer(), step.getRestore()) != null) {
             return;
         }
         if (step.getKind() == DropStep.Kind.CLEAR) {
@@ -470,6 +482,9 @@ public final class HomeState implements RangeState {
         if (cut.getRun() != 0 && cut.getVersion() == 0) {
             cuts.remove(cut);
             return;
+        }
+        if (cut.getRun() != 0 && cut.getDrop().getLayer().equals(LayerNames.RESTORE)) {
+            fence.endUpTo(cut.getVersion());
         }
         if (step.getLeavesRows()) {
             cut = cuts.reopening(cut, step.getClock());
@@ -533,7 +548,7 @@ public final class HomeState implements RangeState {
         if (isAhead(write, batch.getClock()) && row.receiptsAhead(forgotten, write.client()) >= MAX_RECEIPTS_AHEAD) {
             return CROWDED;
         }
-        Failure fenced = fence.admit(name, write.restore());
+        Failure fenced = fence.admit(name, write.restore(), batch);
         if (fenced != null) {
             return refusal(fenced);
         }
@@ -599,7 +614,9 @@ public final class HomeState implements RangeState {
                                         name.layer(), write.caller(), write.fence(), highestVersion)));
     }
 
-    private Insertion insert(InsertRequest request, long clock, Changes changes) {
+    private Insertion insert(HomeBatch batch, Changes changes) {
+        InsertRequest request = batch.getInsert();
+        long clock = batch.getClock();
         InsertReceipt earlier = inserts.get(request.getId());
         if (earlier != null) {
             Set<ItemName> names = Set.copyOf(PackedItems.names(request.getItems()));
@@ -616,7 +633,7 @@ public final class HomeState implements RangeState {
                     boolean taken = span.contains(name.homeKey())
                             && hasNoTraceOf(name)
                             && cuts.admitsInsert(name, request.getStamp())
-                            && fence.admit(name, request.getRestore()) == null;
+                            && fence.admit(name, request.getRestore(), batch) == null;
                     if (taken) {
                         highestVersion = row.version();
                         layerFences.saved(name.layer(), 0, highestVersion);
@@ -759,6 +776,7 @@ public final class HomeState implements RangeState {
             mend.getCutsList().forEach(step -> take(step, changes));
             cuts.version2.setBack(mend.getMark());
             fence.catchUp(mend.getRestoreOpen(), mend.getRestoreLayer(), mend.getRestoreEnded());
+            cuts.policies.catchUp(mend.getPolicyCopiesList(), span);
         }
         if (mend.getDoubtsKeys()) {
             keys.doubt(changes);

@@ -158,7 +158,7 @@ public final class LayerCuts {
         Drop drop = step.getDrop();
         return step.hasOwnHome()
                 && step.getKind() == DropStep.Kind.CLOSE
-                && !policies.protects(drop.getLayer())
+                && (step.getRestore() != 0 || !policies.protects(drop.getLayer()))
                 && underWay(drop.getLayer()) == null
                 && doingWorkOf(drop) == null
                 && drop.getStamp() >= forgotten;

@@ -2,6 +2,8 @@ package dev.meander.server.home.state;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
+import dev.meander.server.range.state.RestoreFence;
+import dev.meander.wire.PolicyCopy;
 import dev.meander.wire.PolicyReply;
 import dev.meander.wire.PolicyRequest;
 import dev.meander.wire.RangeMeta;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which layers are protected from drops, of those whose keys one home owns. That home's log also has the step by which a drop
- * begins, so no drop begins after a protection has been acknowledged.
+ * begins, so no drop begins after a protection has been acknowledged. A mirror's does, since its source has made it.
  */
 public final class LayerPolicies {
     /** They are saved with every checkpoint of the home. */
@@ -20,10 +22,12 @@ public final class LayerPolicies {
 
     private final NavigableSet<String> protectedLayers;
     private long revision;
+    public final PolicyCopies copies;
 
     LayerPolicies(RangeMeta meta) {
         protectedLayers = new TreeSet<>(meta.getProtectedLayersList());
         revision = meta.getPolicyRevision();
+        copies = new PolicyCopies(meta);
     }
 
     public boolean protects(String layer) {
@@ -32,6 +36,10 @@ public final class LayerPolicies {
 
     public List<String> protectedLayers() {
         return List.copyOf(protectedLayers);
+    }
+
+    public long revision() {
+        return revision;
     }
 
     public boolean isFull() {
@@ -47,12 +55,13 @@ public final class LayerPolicies {
 
     /** Gives the layer's policy from then on, or null if a split has taken the layer away. */
     @Nullable
-    PolicyReply apply(PolicyRequest request, Span home) {
+    PolicyReply apply(PolicyRequest request, Span home, RestoreFence fence) {
         String layer = request.getLayer();
         if (!home.contains(LayerNames.homeKey(layer))) {
             return null;
         }
-        if (request.getChange().getRevision() == revision) {
+        if (request.getChange().getRevision() == revision
+                && fence.whyNotOpen(request.getChange().getRestore()) == null) {
             revision++;
             if (request.getChange().getProtects()) {
                 protectedLayers.add(layer);
@@ -63,8 +72,22 @@ public final class LayerPolicies {
         return of(layer);
     }
 
+    /** For a home that has been revived: takes up the protections that it has missed. */
+    void catchUp(List<PolicyCopy> known, Span home) {
+        List<PolicyCopy> missed = known.stream()
+                .filter(copy -> copy.getRevision() > revision && home.contains(LayerNames.homeKey(copy.getLayer())))
+                .toList();
+        for (PolicyCopy copy : missed) {
+            protectedLayers.add(copy.getLayer());
+            revision = Math.max(revision, copy.getRevision());
+        }
+        copies.addAll(known);
+    }
+
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
-        return meta.addAllProtectedLayers(protectedLayers).setPolicyRevision(revision);
+        return meta.addAllPolicyCopies(copies.all())
+                .addAllProtectedLayers(protectedLayers)
+                .setPolicyRevision(revision);
     }
 
     /** Describes the right part of a split. */

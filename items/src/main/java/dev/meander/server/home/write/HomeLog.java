@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.WriteRecord;
 import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.Overload;
@@ -236,6 +237,7 @@ final class HomeLog {
     private HomeBatch.Builder newBatch() {
         HomeBatch.Builder batch =
                 HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDonePacked(donePacked);
+        batch.setChecksRestores(home.services.version().current() >= Protocol.SINCE_0_8);
         for (int i = 0; i < doneCount; i++) {
             batch.addDoneVersions(done[i]);
         }

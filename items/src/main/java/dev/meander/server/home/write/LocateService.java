@@ -176,7 +176,9 @@ public final class LocateService {
         Message.Builder answer(Key readUpTo) {
             HomeState state = (HomeState) home.state();
             if (isLed() && isClosed()) {
-                return Message.newBuilder().setFailure(state.restoreFence().noReads());
+                return state.cuts().underWay(LayerNames.RESTORE) != null
+                        ? Wire.failed(Failure.Code.UNAVAILABLE, "a restore is in its last step")
+                        : Message.newBuilder().setFailure(state.restoreFence().noReads());
             }
             if (!isLed() || !isAnswerable(state, readUpTo)) {
                 return Message.newBuilder().setFailure(replicas.notHere(key));

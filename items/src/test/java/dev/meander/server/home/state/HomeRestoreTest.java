@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Wire;
 import dev.meander.server.home.state.HomeState.Decision;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
@@ -15,7 +16,9 @@ import dev.meander.wire.Failure.Code;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.RestoreStep;
 import dev.meander.wire.Write;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A home keeps a restore's writes and all others apart. */
@@ -58,6 +61,47 @@ class HomeRestoreTest {
 
         assertThat(restored.result().hasFailure()).isFalse();
         assertThat(restored.pending()).isNull();
+    }
+
+    @Test
+    void fromVersion6OnAWriteBeginsNoRestore() {
+        HomeBatch.Builder batch = HomeBatch.newBuilder()
+                .setChecksRestores(true)
+                .addWrites(put("bikes", "1").setRestore(RESTORE))
+                .addCells(5);
+
+        assertThat(apply(batch)[0].result().getFailure().getCode()).isEqualTo(Code.CONFLICT);
+        assertThat(log(put("bikes", "2")).result().hasFailure()).isFalse();
+    }
+
+    /** Its leader has found nothing against any of them, just before the mirror's end was logged. */
+    @Test
+    void aDropAPolicyAndAnIndexOfAMirrorAreTestedWhenTheyAreApplied() {
+        home.apply(
+                Command.newBuilder()
+                        .setRestore(RestoreStep.newBuilder().setEnded(RESTORE))
+                        .build(),
+                new Changes());
+        Command.Builder drop = Command.newBuilder()
+                .setDrop(DropStep.newBuilder()
+                        .setKind(DropStep.Kind.CLOSE)
+                        .setDrop(Drop.newBuilder().setLayer("bikes").setStamp(stamp))
+                        .setRun(1)
+                        .setOwnHome(Wire.of(Span.HOMES))
+                        .setRestore(RESTORE));
+        Command.Builder policy = Command.newBuilder();
+        policy.getPolicyBuilder()
+                .setLayer("lockers")
+                .getChangeBuilder()
+                .setProtects(true)
+                .setRestore(RESTORE);
+        Command.Builder index = Command.newBuilder();
+        index.getIndexesBuilder().setRestore(RESTORE).getTableBuilder().setRevision(1);
+
+        RangeMeta before = home.meta();
+        Stream.of(drop, policy, index).forEach(command -> home.apply(command.build(), new Changes()));
+
+        assertThat(home.meta()).isEqualTo(before);
     }
 
     /** As when the home is revived from before the restore's last drop. */

@@ -8,7 +8,6 @@ import dev.meander.protocol.LayerNames;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Evidence;
-import dev.meander.wire.HomeMend;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ final class DroppedLayers {
     private boolean underWay;
 
     /**
-     * The revived homes must be held. Also tells them and the ground of the restores that they have missed.
+     * The revived homes must be held. Also gives them and the ground their {@link MissedState}.
      *
      * @param ofAnyAge whether rows of lagging copies are to be judged too, which may be older than any drop
      */
@@ -42,7 +41,9 @@ final class DroppedLayers {
                     }
                     lostCuts = new LostCuts(ranges);
                     underWay = ranges.isDropUnderWay();
-                    return readOlderCuts(session, ranges, ofAnyAge).thenCompose(_ -> shareRestores(session, ranges));
+                    return readOlderCuts(session, ranges, ofAnyAge)
+                            .thenCompose(_ ->
+                                    new MissedState(session, ranges).share(cuts.getOrDefault(LayerNames.RESTORE, 0L)));
                 });
     }
 
@@ -102,33 +103,6 @@ final class DroppedLayers {
         if (version != 0) {
             cuts.merge(cut.getDrop().getLayer(), version, Math::max);
         }
-    }
-
-    /** A restore ends with a drop. One that is open only in a copy may have ended since, so it is not passed on. */
-    private CompletableFuture<Void> shareRestores(Session session, RangeMetas ranges) {
-        long open = 0;
-        String layer = "";
-        long ended = cuts.getOrDefault(LayerNames.RESTORE, 0L);
-        for (RecoveryReply home : ranges.in(Span.HOMES)) {
-            if (!RangeMetas.isRevived(home) && home.getMeta().getRestoreOpen() > open) {
-                open = home.getMeta().getRestoreOpen();
-                layer = home.getMeta().getRestoreLayer();
-            }
-            ended = Math.max(ended, home.getMeta().getRestoreEnded());
-        }
-        RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
-                .setMend(HomeMend.newBuilder()
-                        .setRestoreOpen(open)
-                        .setRestoreLayer(layer)
-                        .setRestoreEnded(ended));
-        List<Span> told = new ArrayList<>(Mending.within(session.revived(), Span.HOMES));
-        // No ground is closed at cluster version 2, and its servers would refuse this.
-        if (ranges.in(Span.GROUND).stream().anyMatch(ground -> ground.getMeta().getRestoreOpen() != 0)) {
-            told.add(Span.GROUND);
-        }
-        return open == 0 && ended == 0
-                ? completedFuture(null)
-                : session.each(told, span -> session.toEachLeader(span, request));
     }
 
     /** What the cuts say of the page's items. One that was put again must not be set back to before its cut. */

@@ -31,6 +31,17 @@ record IndexRenewal(Session session) {
                 .addIndexes(index.toBuilder().setNumber(table.getRevision()).setPhase(Phase.BUILDING)));
     }
 
+    /** Whether a run has stopped between the two. A range that only lags behind the home that decides will be told by that. */
+    CompletableFuture<Boolean> isUnfinished() {
+        RangeMetas ranges = new RangeMetas();
+        return session.each(KEYS, keys -> ranges.ask(session, keys)).thenApply(_ -> {
+            long decided = ranges.at(IndexEntries.KEEPER).getMeta().getIndexes().getRevision();
+            return ranges.in(Span.ALL).stream()
+                    .map(range -> range.getMeta().getIndexes())
+                    .anyMatch(table -> table.getRevision() >= decided && IndexEntries.hasSuspended(table));
+        });
+    }
+
     private CompletableFuture<Void> replaceEach(BiConsumer<WireIndex, IndexTable.Builder> replace) {
         RangeMetas ranges = new RangeMetas();
         return session.each(KEYS, keys -> ranges.ask(session, keys)).thenCompose(_ -> {

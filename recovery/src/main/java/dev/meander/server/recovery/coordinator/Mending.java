@@ -61,8 +61,7 @@ final class Mending {
                 && !held.covers(Span.HOMES)
                 && (!ground.isEmpty() || held.spans().equals(session.revived().spans()));
         report.audited(0);
-        return new IndexRenewal(session)
-                .suspend()
+        return fenced(new IndexRenewal(session)::suspend)
                 .thenCompose(_ -> narrow ? mendWhatWasLost(held) : completedFuture(false))
                 .thenCompose(done -> done ? completedFuture(null) : mendEverything());
     }
@@ -98,8 +97,7 @@ final class Mending {
                 .thenCompose(_ -> finishOthers.get())
                 .thenCompose(_ -> reconciler.finishPending(homes))
                 .thenCompose(_ -> rebuildShapes(homes))
-                .thenCompose(held -> new IndexRenewal(session)
-                        .renew()
+                .thenCompose(held -> fenced(new IndexRenewal(session)::renew)
                         .thenCompose(_ -> release(ground))
                         .thenCompose(_ -> release(held)));
     }
@@ -122,10 +120,12 @@ final class Mending {
 
     /** The revived ground, and then these. */
     CompletableFuture<Void> hold(List<Span> homes) {
-        Supplier<CompletableFuture<Void>> holdAll = () -> setHeld(ground, true).thenCompose(_ -> setHeld(homes, true));
-        return holdAll.get()
-                // A leader that has joined or restarted since the fence has yet to get it.
-                .exceptionallyCompose(_ -> takeOver.get().thenCompose(_ -> holdAll.get()));
+        return fenced(() -> setHeld(ground, true).thenCompose(_ -> setHeld(homes, true)));
+    }
+
+    /** For a step that a server takes only from the run that has fenced it last. One that has joined or restarted since has yet to be fenced. */
+    private CompletableFuture<Void> fenced(Supplier<CompletableFuture<Void>> step) {
+        return step.get().exceptionallyCompose(_ -> takeOver.get().thenCompose(_ -> step.get()));
     }
 
     CompletableFuture<Void> release(List<Span> spans) {

@@ -252,7 +252,11 @@ public final class Recovery {
 
     private CompletableFuture<Void> audit(State state) {
         return state.plan.lost().isEmpty() && session.held().isEmpty()
-                ? reconciler(state).audit().thenAccept(report::audited)
+                ? reconciler(state)
+                        .audit()
+                        .thenAccept(report::audited)
+                        .thenCompose(_ -> new IndexRenewal(session).isUnfinished())
+                        .thenAccept(report::foundUnfinished)
                 : completedFuture(null);
     }
 

@@ -78,6 +78,10 @@ final class Report {
                 .toList();
     }
 
+    void foundUnfinished(boolean found) {
+        unfinished |= found;
+    }
+
     void audited(long count) {
         disagreements = count;
     }

@@ -44,6 +44,7 @@ public final class RangeHistory {
     private long entryTime;
 
     private long wallMicros;
+    private long keptCut;
     private boolean thorough;
     private boolean mending;
 
@@ -189,6 +190,7 @@ public final class RangeHistory {
     public void begin(HistoryMark mark, Span span) {
         entryTime = mark.getTime();
         wallMicros = mark.getWallUs();
+        keptCut = mark.getKeptVersion();
         thorough = mark.getThorough();
         mending = mark.getMends();
         long next = (layers | mark.getStart()) & ~mark.getStop();
@@ -226,7 +228,7 @@ public final class RangeHistory {
 
     /** A drop takes this row, of a layer that it {@link #records}. All replicas must take them in one order. */
     public void erased(ItemName name, long cut, long cell, byte[] row) {
-        append(HistoryRecord.erasure(nextTime(), cell, name, row, cut, wallMicros));
+        append(HistoryRecord.erasure(nextTime(), cell, name, row, cut, keptCut, wallMicros));
     }
 
     /**
@@ -241,7 +243,8 @@ public final class RangeHistory {
             append(
                     step.getRun() == 0
                             ? HistoryRecord.breakOf(nextTime(), span, bit)
-                            : HistoryRecord.drop(nextTime(), span, layer, step.getVersion(), foundItems, wallMicros));
+                            : HistoryRecord.drop(
+                                    nextTime(), span, layer, step.getVersion(), keptCut, foundItems, wallMicros));
         }
     }
 

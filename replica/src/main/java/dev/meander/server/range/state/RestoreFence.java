@@ -6,6 +6,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.protocol.WriteRecord;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RestoreStep;
 import java.util.List;
@@ -14,11 +15,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps other clients out of a restore, in one range. A restore has a number from the version clock. It <em>begins</em>
  * in every range before it loads an item. The range then answers no read that could pass part of the items for all, and
- * a home takes no other client's write or drop. A drop of {@link LayerNames#RESTORE} <em>ends</em> it, and the range never again
- * takes a request of that number, however late it comes.
+ * a home takes no other client's write or drop. A drop of {@link LayerNames#RESTORE} <em>ends</em> it.
  *
- * <p>The restore of one layer closes only that layer. A search of all layers then leaves it out, since it was empty before. A cluster has one
- * restore at a time.
+ * <p>Every write, drop, policy and index of a restore carries its number, and takes effect only if that is the open one when its entry is
+ * applied. So none can come too late, and none raises a fence.
+ *
+ * <p>The restore of one layer closes only that layer. A search of all layers then leaves it out, since it was empty before. So the homes
+ * close before the ground, and open after it.
+ *
+ * <p>A cluster has one restore at a time. One that has only claimed it gives way to the next. Before one loads, it ends all lower numbers. From
+ * then on no other can replace or end it, so that a part never passes for the whole, even if its record is lost.
  *
  * <p>A <em>mirror</em> is a restore that goes on until its cluster is promoted. Its writes replace items. So each of its
  * processes has a number of its own, which ends those before it. Only an odd number closes reads, and a mirror has one until its first copy is whole.
@@ -42,6 +48,9 @@ public final class RestoreFence {
             Failure.Code.CONFLICT,
             "this restore has ended: another process has completed it, or the layer " + LayerNames.RESTORE
                     + " was dropped");
+
+    private static final Failure NOT_OPEN =
+            Wire.failure(Failure.Code.CONFLICT, "this restore is not the open one, as after a recovery of the cluster");
 
     /** The number of the restore that has begun and not ended, or 0. */
     private long open;
@@ -75,12 +84,32 @@ public final class RestoreFence {
                 : null;
     }
 
-    /** Why this home must begin no drop of the layer, or null. It would delete items that the restore has counted as loaded. */
-    public static @Nullable Failure whyNoDrop(String layer, long restore, RangeState home) {
-        if (home.restoreFence().isMirror()) {
-            return restore == home.restoreFence().open ? null : STANDBY;
+    /** Why this home must begin no drop of the layer for the restore of this number, or for another client if that is 0. Or null. */
+    public @Nullable Failure whyNoDrop(String dropped, long restore) {
+        if (restore == 0) {
+            return whyNoWrite(dropped);
         }
-        return home.restoreFence().closes(layer) ? home.restoreFence().noWrites() : null;
+        // A claim that is taken back may never have begun.
+        boolean ofClaim = dropped.equals(LayerNames.RESTORE) && restore > ended && restore != open;
+        return ofClaim ? (isLoading() ? occupied() : null) : whyNotOpen(restore);
+    }
+
+    /** Why an entry with this number must have no effect, or null. 0 is any other client's. */
+    public @Nullable Failure whyNotOpen(long restore) {
+        return restore == 0 || restore == open ? null : restore <= ended ? ENDED : NOT_OPEN;
+    }
+
+    private @Nullable Failure whyNoWrite(String other) {
+        return isMirror() ? STANDBY : closes(other) ? noWrites() : null;
+    }
+
+    /** A mirror always is. */
+    private boolean isLoading() {
+        return open != 0 && ended == open - 1;
+    }
+
+    private Failure occupied() {
+        return isMirror() ? STANDBY : Wire.failure(Failure.Code.CONFLICT, LayerNames.lostRestore(layer));
     }
 
     /** Why no restore can have this number, or null. No drop could end one that is ahead of the clock. */
@@ -132,8 +161,12 @@ public final class RestoreFence {
                 .build();
     }
 
-    /** Null unless the restore that it begins has ended. */
+    /** Null unless the restore that it begins has ended, or must yield. */
     public @Nullable Failure take(RestoreStep step) {
+        boolean takesOver = isMirror() && step.getLayer().equals(LayerNames.MIRROR);
+        if (step.getYields() && step.getBegun() > open && isLoading() && !takesOver) {
+            return occupied();
+        }
         endUpTo(step.getEnded());
         return step.getBegun() == 0 ? null : begin(step.getBegun(), step.getLayer());
     }
@@ -142,7 +175,7 @@ public final class RestoreFence {
         if (number <= ended) {
             return ENDED;
         }
-        // A restore's writes do not say what it is of.
+        // Up to version 5 a restore's write may have begun it, and did not say what it is of.
         if (number > open || (number == open && !onlyLayer.isEmpty())) {
             open = number;
             layer = onlyLayer;
@@ -152,14 +185,11 @@ public final class RestoreFence {
     }
 
     /** For each client's write that is logged. Null if it may go on. */
-    public @Nullable Failure admit(ItemName name, long restore) {
+    public @Nullable Failure admit(ItemName name, long restore, HomeBatch entry) {
         if (restore != 0) {
-            return begin(restore, "");
+            return entry.getChecksRestores() ? whyNotOpen(restore) : begin(restore, "");
         }
-        if (isMirror()) {
-            return STANDBY;
-        }
-        return open != 0 && closes(name.layer()) ? noWrites() : null;
+        return open == 0 ? null : whyNoWrite(name.layer());
     }
 
     /** For a cut of version 2, which is never late. */

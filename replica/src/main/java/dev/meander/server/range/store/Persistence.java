@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Span;
+import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.Loop.Uptime;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -136,6 +137,12 @@ public final class Persistence implements ReplicaHost.Store {
         this.grantsRevision = saved.getGrantsRevision();
         services.clusterTime().restore(saved.getTime());
         services.clock().observe(saved.getClock());
+        if (saved.getTime().getReachedMs() != 0) {
+            // The wall clock is a floor for a promoted cluster too, or its versions would stand still in an outage.
+            long lead = KeptVersions.leadIn(
+                    saved.getClock() - 1000 * saved.getTime().getReachedMs());
+            services.clock().observe(services.loop().wallMicros() + lead);
+        }
         Uptime up = services.loop().uptime();
         long resumed = causalClockToResume(saved, up);
         services.calls().causalClock().observe(resumed);
