@@ -100,8 +100,11 @@ public final class IndexEntries {
         return table.getIndexesList().stream().anyMatch(index -> index.getPhase() == WireIndex.Phase.SUSPENDED);
     }
 
-    /** Whether this table shows that the index of this entry is being erased, or has been. It has every other with a number up to its revision. */
+    /** Whether this table shows this to be an entry of an index that is being erased, or has been. It has every other with a number up to its revision. */
     public static boolean isErased(IndexTable table, ItemName entry) {
+        if (!isEntry(entry.bytes())) {
+            return false;
+        }
         String layer = entry.layer();
         long number = new BigInteger(
                         1, LETTERS.decode(layer.substring(prefixOfEntries(layer).length())))

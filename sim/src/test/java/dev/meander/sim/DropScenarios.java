@@ -162,6 +162,7 @@ abstract class DropScenarios {
         Stage stage = withDistantHome(1);
         withoutPlanner(stage);
         long restore = beginRestore(stage);
+        call(stage, client -> client.beginRestore(restore)).join();
         IntStream.range(0, BIKES)
                 .forEach(number ->
                         assertThat(restoreLocker(stage, number, restore)).isCompletedWithValueMatching(Outcome::saved));
@@ -195,6 +196,7 @@ abstract class DropScenarios {
         stage.cluster.await("the late end", 30, end::isDone);
 
         assertThat(end.join()).isZero();
+        call(stage, client -> client.beginRestore(second)).join();
         assertThat(call(
                         stage,
                         client -> client.write(

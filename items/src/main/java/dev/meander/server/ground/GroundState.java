@@ -120,6 +120,9 @@ public final class GroundState implements RangeState {
     /** Whether that entry asks for {@link KeptRows}. */
     private boolean keeping;
 
+    /** Whether the entry that is being applied leaves out the entries of erased indexes. */
+    private boolean checkingEntries;
+
     /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link NewItemFilter}. */
     private boolean blind;
 
@@ -554,6 +557,7 @@ public final class GroundState implements RangeState {
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
         keeping = command.getSteps().getKeepDeparted();
+        checkingEntries = command.getSteps().getChecksEntries() && indexes.getRevision() != 0;
         List<ChangeRecord> logged = ChangeRecords.of(command.getSteps());
         List<ChangeRecord> steps = ChangeRecords.unpack(logged);
         boolean prefetched = wasSeenAhead(command);
@@ -578,6 +582,8 @@ public final class GroundState implements RangeState {
             Change differing = step.isGuarded() ? againstGuard(step) : null;
             if (ofShape != null) {
                 reply.addResults(ofShape);
+            } else if (checkingEntries && IndexEntries.isErased(indexes, step.name())) {
+                reply.addResults(Result.DONE);
             } else if (differing != null) {
                 reply.addResults(forward(differing, reply));
             } else if (blind) {
@@ -814,6 +820,11 @@ public final class GroundState implements RangeState {
     @Override
     public RangeHistory history() {
         return history;
+    }
+
+    @Override
+    public IndexTable indexTable() {
+        return indexes;
     }
 
     @Override

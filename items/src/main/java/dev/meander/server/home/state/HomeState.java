@@ -31,6 +31,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.HomeTime;
+import dev.meander.wire.IndexTable;
 import dev.meander.wire.InsertReceipt;
 import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Place;
@@ -869,6 +870,11 @@ public final class HomeState implements RangeState {
     @Override
     public RangeMeta withUnreplicated(RangeMeta meta) {
         return ledger.describe(meta.toBuilder()).build();
+    }
+
+    @Override
+    public IndexTable indexTable() {
+        return indexes.table();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -278,6 +279,8 @@ public final class Replica implements Member {
                 .setBytes(state.bytes())
                 .setExtraBytes(state.extraBytes());
         load.setInRestore(state.isInRestore())
+                .setStandby(state.restoreFence().isMirror())
+                .setIndexesSuspended(IndexEntries.hasSuspended(state.indexTable()))
                 .setRestoreLayer(state.restoreFence().onlyLayer());
         leadership().ifPresent(leader -> leader.splitPolicy.describe(load, leader.readMicros()));
         return load.build();

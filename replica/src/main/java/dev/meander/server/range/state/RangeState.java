@@ -7,6 +7,7 @@ import dev.meander.server.range.history.RangeHistory;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
+import dev.meander.wire.IndexTable;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ShapesMeta;
 import java.util.List;
@@ -157,6 +158,10 @@ public interface RangeState {
     /** Whether a restore has closed the range: see {@link RestoreFence}. */
     default boolean isInRestore() {
         return restoreFence().isRaised() && !restoreFence().isMirror();
+    }
+
+    default IndexTable indexTable() {
+        return IndexTable.getDefaultInstance();
     }
 
     default RestoreFence restoreFence() {
