@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.meander.client.internal.BulkLoad;
 import dev.meander.client.internal.ClientLoop;
 import dev.meander.client.internal.ClientLoops;
+import dev.meander.client.internal.DropNames;
 import dev.meander.client.internal.ImportEnd;
 import dev.meander.client.internal.LayerDrop;
 import dev.meander.client.internal.PolicyCall;
@@ -417,6 +418,24 @@ public final class AsyncClient implements AutoCloseable {
         });
     }
 
+    /** For a gateway: a name under which all calls of {@link #dropLayer(String, String)}, by any client, drop the layer once. */
+    public CompletableFuture<String> nameDrop(String layer) {
+        return checked(() -> {
+            Checks.layer(layer);
+            Drop.Builder drop = Drop.newBuilder().setLayer(layer);
+            return call((scope, done) -> new LayerDrop(scope.onBehalfOf(source), loops, drop, count -> {}).name(done));
+        });
+    }
+
+    /** For a gateway: the drop of that name. Any drop of the layer that has been named later does its work. */
+    public CompletableFuture<Long> dropLayer(String layer, String name) {
+        return checked(() -> {
+            Checks.layer(layer);
+            Drop.Builder drop = DropNames.parse(layer, name);
+            return call((scope, done) -> new LayerDrop(scope.onBehalfOf(source), loops, drop, done::accept).resume());
+        });
+    }
+
     /** While a layer is protected, each drop of it fails with {@code CONFLICT}. One that has already begun goes on. */
     public CompletableFuture<Boolean> setProtected(String layer, boolean protects) {
         return setProtectedAs(0, layer, protects);
@@ -426,8 +445,10 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Boolean> setProtectedAs(long restore, String layer, boolean protects) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) ->
-                    sinceVersion6(scope, restore, number -> new PolicyCall(scope, layer, done).set(protects, number)));
+            return call((scope, done) -> sinceVersion6(
+                    scope,
+                    restore,
+                    number -> new PolicyCall(scope.onBehalfOf(source), layer, done).set(protects, number)));
         });
     }
 
@@ -573,7 +594,9 @@ public final class AsyncClient implements AutoCloseable {
             Checks.layer(layer);
             Checks.field(field);
             return call((scope, done) -> sinceVersion6(
-                    scope, restore, number -> new IndexCall(scope, layer, field, removes, number, done).start()));
+                    scope,
+                    restore,
+                    number -> new IndexCall(scope.onBehalfOf(source), layer, field, removes, number, done).start()));
         });
     }
 

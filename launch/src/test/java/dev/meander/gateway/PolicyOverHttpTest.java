@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 @ExtendWith(Rig.Shared.class)
 class PolicyOverHttpTest {
@@ -29,6 +30,23 @@ class PolicyOverHttpTest {
                         .get("count")
                         .asInt())
                 .isOne();
+    }
+
+    @Test
+    void allRequestsUnderOneNameDropOnce() {
+        String name =
+                http.send("POST", "/v1/layers/named/drops", "").ok().get("drop").asString();
+        http.send("PUT", Http.item("named", "old"), "{'lat':1,'lon':2}").ok();
+        JsonNode first =
+                http.send("DELETE", "/v1/layers/named?drop=" + name, "").ok();
+        http.send("PUT", Http.item("named", "new"), "{'lat':1,'lon':2}").ok();
+
+        assertThat(http.send("DELETE", "/v1/layers/named?drop=" + name, "").ok())
+                .isEqualTo(first);
+        assertThat(http.get("/v1/layers/named/items").ok().findValuesAsString("id"))
+                .containsExactly("new");
+        http.send("DELETE", "/v1/layers/other?drop=" + name, "").isInvalid("no name of a drop");
+        http.send("DELETE", "/v1/layers/named?drop=", "").isInvalid("no name of a drop");
     }
 
     @ParameterizedTest

@@ -10,7 +10,9 @@ import dev.meander.protocol.LayerNames;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropReply;
 import dev.meander.wire.Message;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the servers drop a layer. The first request only gets the drop a name, under which all later ones start it or ask
@@ -26,6 +28,9 @@ public final class LayerDrop {
     private final LongConsumer onDeleted;
     private DropReply last;
 
+    /** Unless null, the call ends with the name, and drops nothing. */
+    private @Nullable Consumer<String> onNamed;
+
     /** The stamp that the drop must outdate. */
     private long doubt;
 
@@ -37,6 +42,17 @@ public final class LayerDrop {
         this.onDeleted = onDeleted;
         this.doubt = scope.cluster.peers.stamps.highestDoubt();
         this.last = DropReply.newBuilder().setDrop(drop).build();
+    }
+
+    /** Only gets it a name, for {@link DropNames#parse}. */
+    public void name(Consumer<String> named) {
+        onNamed = named;
+        start();
+    }
+
+    /** For one that has been given its name, under which any request may begin it. */
+    public void resume() {
+        goOn(last);
     }
 
     public void start() {
@@ -64,6 +80,14 @@ public final class LayerDrop {
                 return;
             }
         }
+        if (onNamed != null) {
+            onNamed.accept(DropNames.text(reply.getDrop()));
+        } else {
+            goOn(reply);
+        }
+    }
+
+    private void goOn(DropReply reply) {
         if (reply.getSteps() != last.getSteps()) {
             scope.renew();
         }

@@ -23,6 +23,9 @@ public record PolicyCall(Scope scope, String layer, Consumer<Boolean> done) {
     }
 
     private void change(PolicyReply from, boolean protects, long restore) {
+        if (from.getProtects() != protects && !scope.requirePrompt()) {
+            return;
+        }
         PolicyChange.Builder change = PolicyChange.newBuilder()
                 .setProtects(protects)
                 .setRevision(from.getRevision())

@@ -80,7 +80,7 @@ public final class GuardedClient {
         this.channel = channel;
     }
 
-    /** For every call that changes items. */
+    /** For every call that changes something. */
     public GuardedClient onBehalfOf(RequestSource request) {
         return new GuardedClient(client.onBehalfOf(request), watcher, bearer, writeLimit, channel, requestId);
     }
@@ -114,11 +114,15 @@ public final class GuardedClient {
         return unless(reason, () -> withinLimit(writes.size(), () -> client.batch(writes)));
     }
 
-    public CompletableFuture<Long> dropLayer(String layer) {
+    public CompletableFuture<String> nameDrop(String layer) {
+        return unless(caller().whyNot(Right.DROP, List.of(layer)), () -> client.nameDrop(layer));
+    }
+
+    public CompletableFuture<Long> dropLayer(String layer, @Nullable String name) {
         Principal caller = caller();
         return unless(caller.whyNot(Right.DROP, List.of(layer)), () -> {
             LOG.info("Drop of the layer {} asked for by {} at {}", LogText.quote(layer), caller.name(), from());
-            return client.dropLayer(layer);
+            return name == null ? client.dropLayer(layer) : client.dropLayer(layer, name);
         });
     }
 

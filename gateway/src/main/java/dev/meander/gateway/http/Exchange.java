@@ -143,7 +143,7 @@ final class Exchange {
         return worker().encoding().forGrant(client().grant());
     }
 
-    /** For every call that changes items. */
+    /** For every call that changes something. */
     GuardedClient writer() {
         return client().onBehalfOf(requireNonNull(source));
     }

@@ -18,11 +18,11 @@ final class IndexCalls {
     static void create(Exchange exchange) {
         FieldIndex index = new FieldIndex(layerOf(exchange), fieldOf(exchange), true);
         exchange.reply(
-                exchange.client().createIndex(index.layer(), index.field()).thenApply(_ -> Json.index(index)));
+                exchange.writer().createIndex(index.layer(), index.field()).thenApply(_ -> Json.index(index)));
     }
 
     static void drop(Exchange exchange) {
-        exchange.reply(exchange.client()
+        exchange.reply(exchange.writer()
                 .dropIndex(layerOf(exchange), fieldOf(exchange))
                 .thenApply(Json::deleted));
     }

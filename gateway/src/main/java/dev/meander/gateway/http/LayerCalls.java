@@ -83,16 +83,25 @@ final class LayerCalls {
         return page.items().stream().mapToLong(Item::memory).sum();
     }
 
+    static void nameDrop(Exchange exchange) {
+        exchange.reply(exchange.writer().nameDrop(layerToDrop(exchange)).thenApply(Json::dropName));
+    }
+
     static void drop(Exchange exchange) {
+        String name = exchange.target().optional("drop");
+        exchange.reply(exchange.writer().dropLayer(layerToDrop(exchange), name).thenApply(Json::dropped));
+    }
+
+    private static String layerToDrop(Exchange exchange) {
         exchange.target().refuseOthers();
         if (exchange.takeBody().length > 0) {
             throw invalid("dropping a layer takes no body, and no condition");
         }
         if (KeyHeader.of(exchange.headers()) != null) {
-            throw invalid("an Idempotency-Key belongs to one item, so dropping a layer takes none");
+            throw invalid(
+                    "an Idempotency-Key belongs to one item, so dropping a layer takes none; POST /v1/layers/{layer}/drops names a drop instead");
         }
-        String layer = exchange.target().segments().get(2);
-        exchange.reply(exchange.writer().dropLayer(layer).thenApply(Json::dropped));
+        return exchange.target().segments().get(2);
     }
 
     static void policy(Exchange exchange) {
@@ -105,7 +114,7 @@ final class LayerCalls {
     static void setPolicy(Exchange exchange) {
         exchange.target().refuseOthers();
         boolean protects = PolicyJson.read(exchange.takeBody());
-        exchange.reply(exchange.client()
+        exchange.reply(exchange.writer()
                 .setProtected(exchange.target().segments().get(2), protects)
                 .thenApply(Json::policy));
     }

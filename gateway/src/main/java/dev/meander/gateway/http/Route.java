@@ -74,6 +74,7 @@ record Route(
                 of("layers", HttpMethod.GET, "v1/layers", Access.READ, LayerCalls::list),
                 of("list", HttpMethod.GET, "v1/layers/{layer}/items", Access.READ, LayerCalls::items),
                 of("drop", HttpMethod.DELETE, "v1/layers/{layer}", Access.WRITE, LayerCalls::drop),
+                of("drop", HttpMethod.POST, "v1/layers/{layer}/drops", Access.WRITE, LayerCalls::nameDrop),
                 of("policy", HttpMethod.GET, "v1/layers/{layer}/policy", Access.READ, LayerCalls::policy),
                 of("policy", HttpMethod.PUT, "v1/layers/{layer}/policy", Access.WRITE, LayerCalls::setPolicy),
                 of("indexes", HttpMethod.GET, "v1/layers/{layer}/indexes", Access.READ, IndexCalls::list),

@@ -120,6 +120,10 @@ public final class Json {
         return object(json -> json.writeBooleanProperty("protected", protects));
     }
 
+    public static byte[] dropName(String name) {
+        return object(json -> json.writeStringProperty("drop", name));
+    }
+
     public static byte[] dropped(long count) {
         return object(json -> json.writeBooleanProperty("deleted", count > 0).writeNumberProperty("count", count));
     }

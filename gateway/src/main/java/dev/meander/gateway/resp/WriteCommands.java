@@ -94,7 +94,7 @@ final class WriteCommands {
                 layers,
                 layer -> connection
                         .drops
-                        .watch(layer, () -> writer.dropLayer(layer))
+                        .watch(layer, () -> writer.dropLayer(layer, null))
                         .thenApply(count -> count > 0));
     }
 

@@ -65,6 +65,9 @@ public final class Scope {
 
     private static final int MAX_SHORT_PARTS = 4;
 
+    /** With a fence's own allowance, a second: enough for a read across regions, and less than callers wait. */
+    private static final long PROMPT_NANOS = 900_000_000;
+
     public final Cluster cluster;
     public final ClientOptions options;
 
@@ -146,9 +149,23 @@ public final class Scope {
                 onFailure);
     }
 
-    /** Null unless it is a gateway's drop. */
+    /** Null unless it is a gateway's drop, or its change of a policy or an index. */
     public @Nullable RequestSource source() {
         return source;
+    }
+
+    /**
+     * For a change that holds only at the revision that has just been read. If the gateway's caller may have given it up before that
+     * read, the revision may be of the caller's next change. The call then fails, and this is false.
+     */
+    public boolean requirePrompt() {
+        if (source != null && (source.isAbandoned() || cluster.loop.nanos() - source.fenceNanos() > PROMPT_NANOS)) {
+            fail(
+                    Errors.onLoop(
+                            ErrorCode.UNAVAILABLE,
+                            "the request waited in the gateway, and could now undo a later change; send it again if you still want it"));
+        }
+        return !ended;
     }
 
     public Scope onBehalfOf(@Nullable RequestSource request) {

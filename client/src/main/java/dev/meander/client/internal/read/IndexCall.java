@@ -83,6 +83,9 @@ public final class IndexCall {
                 .toList();
         existed |= wanted;
         begun |= toChange && wanted != removes;
+        if (!begun && wanted == removes && !scope.requirePrompt()) {
+            return;
+        }
         if (!begun) {
             // Even if there is nothing to change: that tests the caller's right, and stops any earlier change on its
             // way.
