@@ -108,7 +108,8 @@ final class ItemCommands {
                 conditional = conditional.filter(expression);
             }
             try (MeanderClient client = cluster.connect()) {
-                return client.write(key == null ? conditional : conditional.key(key));
+                Write keyed = key == null ? conditional : conditional.key(key);
+                return json ? client.writeOrRead(keyed) : client.write(keyed);
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.meander.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Joiner;
 import dev.meander.client.Answer;
 import dev.meander.client.Cursor;
@@ -138,6 +140,7 @@ final class SearchCommands {
         }
 
         private Search search() throws IOException {
+            checkArgument(order == null || !sort, "give --order or --sort, not both");
             Search search = conditions.addTo(layers.isEmpty() ? area() : area().layers(layers));
             search = order == null ? search : search.orderBy(order);
             search = limit != null ? search.limit(limit) : sort ? search.sorted() : search;

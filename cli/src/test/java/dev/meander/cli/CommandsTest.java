@@ -58,6 +58,7 @@ class CommandsTest {
         Run late = in("bikes", "put", "@b1", -33.5, -70.25, "bob", "--if-version", version, "--json");
         assertThat(late.exits(Exit.CONFLICT, "").json().at("/error/code").asString())
                 .isEqualTo("conflict");
+        assertThat(late.json().at("/item/value").asString()).isEqualTo("ann");
         assertThat(in("bikes", "get", "@b1", "--raw").ok().out()).isEqualTo("ann");
         assertThat(in("bikes", "delete", "@b1", "--json").ok().out()).isEqualTo("{\"deleted\":true}\n");
         in("bikes", "get", "@b1").exits(Exit.NOT_FOUND, "no item bikes/@b1");
@@ -67,6 +68,7 @@ class CommandsTest {
     void itemsComeByAFieldOrAlongARoute() throws IOException {
         in("rated", "put", "a", 0, 30.001, "-f", "rating=3").ok();
         in("rated", "put", "b", 0, 30.002, "-f", "rating=5").ok();
+        in("rated", "near", 0, 30, "1km", "--order", "rating", "--sort").exits(Exit.INVALID, "not both");
         assertThat(in("rated", "near", 0, 30, "1km", "--order", "-rating", "-n", 1)
                         .ok()
                         .out())
