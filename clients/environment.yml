@@ -11,6 +11,7 @@ dependencies:
   - python-duckdb=1
   # The solver may otherwise pair the newest libsqlite with an ancient sqlite, which overwrites it.
   - sqlite>=3.50
+  - nginx
   - pytest=9
   - mypy=2.3
   - ruff=0.16

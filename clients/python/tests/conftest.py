@@ -4,8 +4,9 @@ import os
 import socket
 import subprocess
 import threading
+import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Self
@@ -48,6 +49,19 @@ class Relay(ThreadingHTTPServer):
         self.target = target
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.script: list[str] = []
+        self.after_loss: Callable[[], object] = lambda: None
+
+
+FOREIGN = {
+    "bad-gateway": (502, b"<html>Bad Gateway</html>"),
+    "json-text": (502, b'{"error":"Bad Gateway"}'),
+    "json-object": (502, b'{"error":{"code":502,"message":"Bad Gateway"}}'),
+    "lookalike": (503, b'{"error":{"code":"unavailable","message":"no upstream"}}'),
+    "timeout": (408, b""),
+    "redirect": (303, b""),
+    "portal": (200, b'{"ok":true}'),
+}
+"""What proxies answer in place of a gateway's reply."""
 
 
 class RelayHandler(BaseHTTPRequestHandler):
@@ -60,20 +74,27 @@ class RelayHandler(BaseHTTPRequestHandler):
             self.answer(429, b'{"error":{"code":"overloaded","message":"later"}}')
         elif action == "deny":
             self.answer(401, b'{"error":{"code":"unauthorized","message":"revoked"}}')
+        elif action == "no-path":
+            self.answer(404, b'{"error":{"code":"not_found","message":"no such path"}}')
         elif action == "refuse-first":
             self.answer(200, b'{"results":[{"error":{"code":"overloaded","message":"later"}}]}')
         else:
+            time.sleep(0.2 if action == "delay" else 0)
             url = self.server.target + self.path
             reply = httpx.request(self.command, url, content=body, headers=self.headers.items(), timeout=60)
-            if action == "bad-gateway":
-                self.answer(502, b"<html>Bad Gateway</html>")
-            elif action != "lose":
+            if action in FOREIGN:
+                self.answer(*FOREIGN[action], own=False)
+            elif action == "lose":
+                self.server.after_loss()
+            else:
                 self.answer(reply.status_code, reply.content)
 
-    def answer(self, status: int, body: bytes) -> None:
+    def answer(self, status: int, body: bytes, *, own: bool = True) -> None:
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
-        self.send_header("Retry-After", "1")
+        if own:
+            self.send_header("X-Request-Id", "relay")
+            self.send_header("Retry-After", "1")
         self.end_headers()
         self.wfile.write(body)
 

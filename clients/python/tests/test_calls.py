@@ -104,6 +104,11 @@ def test_a_batch_may_be_larger_than_a_request(client: Client, layer: str) -> Non
     assert len(client.batch(Write.put(layer, str(i), lat=-30, lon=i, value="x" * 1_000_000) for i in range(18))) == 18
 
 
+def test_a_batch_goes_on_past_a_write_that_fits_in_no_request(client: Client, layer: str) -> None:
+    with pytest.raises(BatchError, match="1 of 2"):
+        client.batch(Write.put(layer, str(size), lat=10, lon=20, value="x" * size) for size in (17 << 20, 1))
+
+
 def test_a_batch_goes_on_past_a_conflict(client: Client, layer: str) -> None:
     put = Write.put(layer, "a", lat=10, lon=20, if_absent=True)
     with pytest.raises(BatchError, match="1 of 3") as failed:

@@ -1,10 +1,13 @@
+import json
+import multiprocessing
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from typing import Any
 
 import pytest
-from conftest import Gateway, Relay, free_port
+from conftest import FOREIGN, Gateway, Relay, free_port
 
 from meander import Circle, Client, MeanderError, OutcomeUnknown, Write
 
@@ -37,7 +40,7 @@ def test_writes_count_once_and_a_watch_misses_none_when_their_gateway_fails(
     assert counted(client, layer) == 200
 
 
-@pytest.mark.parametrize("fault", ["lose", "bad-gateway"])
+@pytest.mark.parametrize("fault", ["lose", *FOREIGN])
 def test_a_write_whose_reply_is_lost_counts_once(client: Client, relay: Relay, layer: str, fault: str) -> None:
     app = Client(relay.url)
     relay.script = [fault]
@@ -55,6 +58,63 @@ def test_doubt_outlasts_a_later_refusal_and_the_key_ends_it(client: Client, rela
         Client(relay.url).patch(layer, "counter", add={"n": 1})
     assert unknown.value.key is not None
     assert client.patch(layer, "counter", add={"n": 1}, key=unknown.value.key).fields == {"n": 1}
+
+
+@pytest.mark.parametrize("fault", FOREIGN)
+def test_a_proxys_reply_is_no_outcome(relay: Relay, layer: str, fault: str) -> None:
+    relay.script = [fault]
+    with pytest.raises(OutcomeUnknown):
+        Client(relay.url, request_keys=False).patch(layer, "counter", add={"n": 1})
+
+
+def test_a_wrong_path_ends_no_doubt(relay: Relay, layer: str) -> None:
+    relay.script = ["lose", "no-path"]
+    with pytest.raises(OutcomeUnknown):
+        Client(relay.url).patch(layer, "counter", add={"n": 1})
+
+
+def test_a_drop_whose_reply_is_lost_spares_what_is_saved_after_it(client: Client, relay: Relay, layer: str) -> None:
+    relay.script = ["pass", "lose"]
+    relay.after_loss = lambda: client.put(layer, "new", lat=10, lon=20)
+    Client(relay.url).drop(layer)
+    assert [item.id for item in client.items(layer)] == ["new"]
+
+
+def test_a_caller_that_wakes_after_its_timeout_sends_nothing(
+    relay: Relay, layer: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    relay.script = ["lose", "pass"]
+    tomorrow = time.time() + 86400
+    monkeypatch.setattr(time, "sleep", lambda _: monkeypatch.setattr(time, "time", lambda: tomorrow))
+    with pytest.raises(OutcomeUnknown):
+        Client(relay.url).patch(layer, "counter", add={"n": 1})
+    assert relay.script == ["pass"]
+
+
+def test_the_time_to_make_a_batch_is_no_silence(relay: Relay, layer: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monotonic, dumps = time.monotonic, json.dumps
+
+    def slowly(body: object, **options: Any) -> str:  # noqa: ANN401
+        monkeypatch.setattr(time, "monotonic", lambda: monotonic() + 86400)
+        return dumps(body, **options)
+
+    monkeypatch.setattr(json, "dumps", slowly)
+    relay.script = ["delay"]
+    assert Client(relay.url).batch([Write.delete(layer, "counter")])[0].deleted
+
+
+def test_a_forked_process_leaves_its_parents_connection_alone(client: Client, layer: str) -> None:
+    inherited = client._gateways.http
+
+    def work() -> None:
+        assert counted(client, layer) == 0
+        assert client._gateways.http is not inherited
+
+    child = multiprocessing.get_context("fork").Process(target=work)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert counted(client, layer) == 0
 
 
 def test_without_keys_a_write_in_doubt_is_not_repeated(client: Client, relay: Relay, layer: str) -> None:

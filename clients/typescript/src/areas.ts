@@ -1,6 +1,6 @@
 /** Where a search looks, and for what. */
 import type { Feature, FeatureCollection, MultiPolygon, Polygon } from "geojson";
-import type { Params, Request } from "./gateways.js";
+import { request, type Params, type Request } from "./requests.js";
 
 export interface Circle {
   lat: number;
@@ -30,14 +30,14 @@ export interface Match {
 export function requestIn(area: Area, path: string | undefined, params: Params): Request {
   if ("radiusM" in area) {
     const { lat, lon, radiusM } = area;
-    return { method: "GET", path: path ?? "near", params: { lat, lon, radius_m: radiusM, ...params } };
+    return request("GET", path ?? "near", "count", { lat, lon, radius_m: radiusM, ...params });
   }
   if ("south" in area) {
     const { south, west, north, east } = area;
-    return { method: "GET", path: path ?? "box", params: { south, west, north, east, ...params } };
+    return request("GET", path ?? "box", "count", { south, west, north, east, ...params });
   }
   if (!("type" in area)) {
     throw new TypeError("an area is {lat, lon, radiusM}, {south, west, north, east} or a GeoJSON polygon");
   }
-  return { method: "POST", path: path ?? "within", params, body: area };
+  return request("POST", path ?? "within", "count", params, area);
 }

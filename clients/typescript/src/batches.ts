@@ -1,24 +1,27 @@
 /** Many writes, in requests of a size that gateways take. */
 import { asMeanderError, errorOf, MeanderError, type ErrorReply } from "./errors.js";
-import type { Attempts } from "./gateways.js";
+import type { Attempts, Gateways } from "./gateways.js";
 import { stringify } from "./json.js";
 import type { Saved } from "./results.js";
 import { Doubt, type Body } from "./writes.js";
 
 const MOST_WRITES = 1000;
-/** A character takes up to three bytes. */
-const MOST_CHARACTERS = 2 << 20;
+/** With its commas, a request stays within the 1 MiB that nginx takes by default. */
+const MOST_BYTES = 1_000_000;
 
-class Slot {
-  readonly size: number;
+const UTF_8 = new TextEncoder();
+
+/** One write, as it was when this was made. */
+export class Slot {
+  readonly item: string;
+  readonly text: string;
   readonly doubt: Doubt;
+  result?: Saved | MeanderError;
   isFinal = false;
 
-  constructor(
-    readonly body: Body,
-    public result: Saved | MeanderError,
-  ) {
-    this.size = stringify(body).length;
+  constructor(body: Body) {
+    this.item = JSON.stringify([body.layer, body.id]);
+    this.text = stringify(body);
     this.doubt = new Doubt(body.key);
   }
 
@@ -27,30 +30,32 @@ class Slot {
     this.isFinal = !error.isTransient || (error.code === "outcome_unknown" && !this.doubt.key);
   }
 
-  get staysInDoubt(): boolean {
-    return this.isFinal && this.result instanceof MeanderError && this.result.code === "outcome_unknown";
+  get isInDoubt(): boolean {
+    return this.result instanceof MeanderError && this.result.code === "outcome_unknown";
   }
 }
 
-export async function writeAll(attempts: Attempts, bodies: Body[]): Promise<(Saved | MeanderError)[]> {
+export async function writeAll(gateways: Gateways, slots: Slot[], once: boolean): Promise<(Saved | MeanderError)[]> {
+  await gateways.call({ changes: true, once }, async (attempts) => {
+    for (const chunk of chunks(slots)) {
+      if (!(await writeChunk(attempts, chunk))) break;
+    }
+  });
   const unsent = new MeanderError("unavailable", "not sent, since an earlier write of the batch did not get through");
-  const slots = bodies.map((body) => new Slot(body, unsent));
-  for (const chunk of chunks(slots)) {
-    if (!(await writeChunk(attempts, chunk))) break;
-  }
-  return slots.map((slot) => slot.result);
+  return slots.map((slot) => slot.result ?? unsent);
 }
 
 function* chunks(slots: Slot[]): Generator<Slot[]> {
   let chunk: Slot[] = [];
   let size = 0;
   for (const slot of slots) {
-    if (chunk.length === MOST_WRITES || (size > 0 && size + slot.size > MOST_CHARACTERS)) {
+    const bytes = UTF_8.encode(slot.text).length;
+    if (chunk.length === MOST_WRITES || (size > 0 && size + bytes > MOST_BYTES)) {
       yield chunk;
       [chunk, size] = [[], 0];
     }
     chunk.push(slot);
-    size += slot.size;
+    size += bytes;
   }
   yield chunk;
 }
@@ -61,14 +66,16 @@ async function writeChunk(attempts: Attempts, pending: Slot[]): Promise<boolean>
     // Only one write of an item is under way, or its repeat could undo the next.
     const firsts = new Map<string, Slot>();
     for (const slot of pending) {
-      const name = JSON.stringify([slot.body.layer, slot.body.id]);
-      if (!firsts.has(name)) firsts.set(name, slot);
+      if (!firsts.has(slot.item)) firsts.set(slot.item, slot);
     }
     const sent = [...firsts.values()];
     const failure = await send(attempts, sent);
-    if (sent.some((slot) => slot.staysInDoubt)) return false;
-    if (sent.some((slot) => slot.isFinal)) attempts.progressed();
-    if (failure && !(await attempts.retry(failure))) return false;
+    const inDoubt = sent.filter((slot) => slot.isInDoubt);
+    if (inDoubt.some((slot) => slot.isFinal)) return false;
+    // The progress of others must not keep a write in doubt going until its key is forgotten.
+    if (inDoubt.length === 0 && sent.some((slot) => slot.isFinal)) attempts.progressed();
+    // Only a write that is alone in its request can make that too large.
+    if (failure && failure.code !== "too_large" && !(await attempts.retry(failure))) return false;
     pending = pending.filter((slot) => !slot.isFinal);
   }
   return true;
@@ -78,7 +85,8 @@ async function writeChunk(attempts: Attempts, pending: Slot[]): Promise<boolean>
 async function send(attempts: Attempts, slots: Slot[]): Promise<MeanderError | undefined> {
   let reply: { results: (Saved | ErrorReply)[] };
   try {
-    reply = await attempts.send({ method: "POST", path: "batch", body: { writes: slots.map((slot) => slot.body) } });
+    const body = `{"writes":[${slots.map((slot) => slot.text).join(",")}]}`;
+    reply = await attempts.send({ method: "POST", path: "batch", answer: "results", query: {}, body });
   } catch (thrown) {
     const error = asMeanderError(thrown);
     slots.forEach((slot) => slot.fail(error));

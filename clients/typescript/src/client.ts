@@ -2,10 +2,11 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type { Feature, FeatureCollection, LineString } from "geojson";
 import { requestIn, type Area, type Match } from "./areas.js";
-import { writeAll } from "./batches.js";
+import { Slot, writeAll } from "./batches.js";
 import { asMeanderError, BatchError, errorOf, MeanderError, type ErrorReply } from "./errors.js";
-import { Attempts, Gateways, itemRequest, type Request, type Terms } from "./gateways.js";
+import { Attempts, Gateways, type Terms } from "./gateways.js";
 import { parse } from "./json.js";
+import { layerRequest, request, text, withParams, type Request } from "./requests.js";
 import { changeOf, eventOf, itemOf } from "./results.js";
 import type { ChangePage, ChangeRow, Item, Row, Saved, WatchEvent } from "./results.js";
 import { bodyOf, Doubt, requestOf, type Conditions, type Patch, type Put, type Write } from "./writes.js";
@@ -68,20 +69,32 @@ export class Client {
 
   /** Any number of writes, not atomically. Those of one item apply in order. Throws a BatchError if any fails. */
   async batch(writes: Iterable<Write>): Promise<Saved[]> {
-    const bodies = Array.from(writes, (write) => bodyOf(write, this.#newKey()));
-    const results = await writeAll(new Attempts(this.#gateways, { changes: true, once: !this.#requestKeys }), bodies);
+    const slots = Array.from(writes, (write) => new Slot(bodyOf(write, this.#newKey())));
+    const results = await writeAll(this.#gateways, slots, !this.#requestKeys);
     if (results.some((result) => result instanceof MeanderError)) throw new BatchError(results);
-    return results as Saved[];
+    return results;
   }
 
   /** Deletes every item of the layer. */
   async drop(layer: string): Promise<void> {
-    await this.#change({ method: "DELETE", path: "layers/-", params: { layer } }, new Doubt(undefined), true);
+    let drop: string | undefined;
+    try {
+      ({ drop } = await this.#read<{ drop: string }>(layerRequest("POST", "/drops", "drop", layer), {}));
+    } catch (error) {
+      // A gateway of 0.7.0 gives no name, so its drop is not repeated.
+      if (asMeanderError(error).code !== "not_found") throw error;
+    }
+    await this.#change(
+      layerRequest("DELETE", "", "deleted", layer, { drop }),
+      new Doubt(undefined),
+      drop !== undefined,
+    );
   }
 
   async get(layer: string, id: string, { signal, ...params }: Reading = {}): Promise<Item | undefined> {
+    const asked = layerRequest("GET", "/items/-", "version", layer, { ...params, id: text("id", id) });
     try {
-      return itemOf(await this.#read<Row>(itemRequest("GET", layer, id, params), { signal }));
+      return itemOf(await this.#read<Row>(asked, { signal }));
     } catch (error) {
       // A wrong URL is not found either.
       const { code, message } = asMeanderError(error);
@@ -92,8 +105,7 @@ export class Client {
 
   /** The items in the area in no order, or with a limit the nearest of them, nearest first. */
   async search(area: Area, { signal, ...params }: Match & Reading & Ranking = {}): Promise<Item[]> {
-    const request = requestIn(area, undefined, { ...params, versions: true });
-    return (await this.#read<{ items: Row[] }>(request, { signal })).items.map(itemOf);
+    return this.#search(requestIn(area, undefined, { ...params, versions: true }), signal);
   }
 
   /** The items within the radius of a route, in order along it unless another is given. */
@@ -103,8 +115,7 @@ export class Client {
     { signal, ...options }: Match & Reading & Ranking = {},
   ): Promise<Item[]> {
     const params = { ...options, radius_m: radiusM, versions: true };
-    const request = { method: "POST", path: "along", params, body: route };
-    return (await this.#read<{ items: Row[] }>(request, { signal })).items.map(itemOf);
+    return this.#search(request("POST", "along", "items", params, route), signal);
   }
 
   /** Nearest first, a page at a time. An item that moves meanwhile may come twice, or not at all. */
@@ -118,8 +129,7 @@ export class Client {
     { lat, lon }: { lat: number; lon: number },
     { signal, ...params }: Match & Reading & { geometry?: boolean } = {},
   ): Promise<Item[]> {
-    const request = { method: "GET", path: "containing", params: { ...params, lat, lon, versions: true } };
-    return (await this.#read<{ items: Row[] }>(request, { signal })).items.map(itemOf);
+    return this.#search(request("GET", "containing", "items", { ...params, lat, lon, versions: true }), signal);
   }
 
   async count(area: Area, { signal, ...params }: Match & CallOptions = {}): Promise<number> {
@@ -129,10 +139,7 @@ export class Client {
   /** All of a layer, a page at a time. An item that exists throughout comes once, however it moves. */
   items(layer: string, options: Reading & { pageSize?: number } = {}): AsyncGenerator<Item> {
     const { signal, pageSize = PAGE_SIZE, ...params } = options;
-    return this.#pages(
-      { method: "GET", path: "layers/-/items", params: { ...params, layer, limit: pageSize } },
-      signal,
-    );
+    return this.#pages(layerRequest("GET", "/items", "items", layer, { ...params, limit: pageSize }), signal);
   }
 
   /** The items with a value in an indexed field, such as "user=u17". One that matches throughout comes once. */
@@ -143,24 +150,24 @@ export class Client {
 
   /** Resolves when it is ready. A build that outlasts the timeout goes on, and the same call waits for it again. */
   async createIndex(layer: string, field: string): Promise<void> {
-    await this.#changeIndex("PUT", layer, field);
+    await this.#changeIndex("PUT", "ready", layer, field);
   }
 
   async dropIndex(layer: string, field: string): Promise<void> {
-    await this.#changeIndex("DELETE", layer, field);
+    await this.#changeIndex("DELETE", "deleted", layer, field);
   }
 
   /** The indexed fields, and whether each is ready. */
   async indexes(layer: string, { signal }: CallOptions = {}): Promise<Map<string, boolean>> {
     type Reply = { indexes: { field: string; ready: boolean }[] };
-    const request = { method: "GET", path: "layers/-/indexes", params: { layer } };
-    return new Map((await this.#read<Reply>(request, { signal })).indexes.map(({ field, ready }) => [field, ready]));
+    const asked = layerRequest("GET", "/indexes", "indexes", layer);
+    return new Map((await this.#read<Reply>(asked, { signal })).indexes.map(({ field, ready }) => [field, ready]));
   }
 
   /** The number of items in each. */
   async layers({ signal }: CallOptions = {}): Promise<Map<string, number>> {
     type Reply = { layers: { layer: string; count: number }[] };
-    const { layers } = await this.#read<Reply>({ method: "GET", path: "layers" }, { signal });
+    const { layers } = await this.#read<Reply>(request("GET", "layers", "layers"), { signal });
     return new Map(layers.map(({ layer, count }) => [layer, count]));
   }
 
@@ -168,20 +175,12 @@ export class Client {
    * Every change from the cursor on. Without one: from now, or with `snapshot` every item first.
    * It ends only with `follow: false`, once it has caught up.
    */
-  async *changes(
+  changes(
     options: Pick<Match, "layer"> & CallOptions & { cursor?: string; snapshot?: boolean; follow?: boolean } = {},
   ): AsyncGenerator<ChangePage> {
-    const { signal, snapshot, follow = true, cursor: first, ...params } = options;
-    const waitS = follow ? FEED_WAIT_S : 0;
-    for (let cursor = first; ;) {
-      const start = cursor ? { cursor, wait_s: waitS } : { start: snapshot ? "snapshot" : undefined };
-      const request = { method: "GET", path: "changes", params: { ...params, ...start } };
-      type Reply = { changes: ChangeRow[]; cursor: string; more: boolean };
-      const reply = await this.#read<Reply>(request, { signal, waitMs: 1000 * waitS });
-      cursor = reply.cursor;
-      yield { changes: reply.changes.map(changeOf), cursor, more: reply.more };
-      if (!follow && !reply.more) return;
-    }
+    const { signal, snapshot = false, follow = true, ...params } = options;
+    const pages = this.#feed(request("GET", "changes", "cursor", params), snapshot, follow, signal);
+    return params.cursor || snapshot ? pages : this.#gateways.begin(pages);
   }
 
   /** The items of an area, and then each that enters it, changes in it or leaves it. */
@@ -189,16 +188,18 @@ export class Client {
     return this.#events(requestIn(area, "watch", params), signal);
   }
 
-  /** Each item that enters or leaves one of these features. */
+  /** Each item that enters or leaves one of these features, from the cursor on or from now. */
   fences(
     fences: FeatureCollection,
     { signal, ...params }: Pick<Match, "layer"> & CallOptions & { cursor?: string } = {},
   ): AsyncGenerator<WatchEvent> {
-    return this.#events({ method: "POST", path: "fences", params, body: fences }, signal);
+    const events = this.#events(request("POST", "fences", "", params, fences), signal);
+    return params.cursor ? events : this.#gateways.begin(events);
   }
 
-  #changeIndex(method: string, layer: string, field: string): Promise<unknown> {
-    return this.#change({ method, path: "layers/-/indexes/-", params: { layer, field } }, new Doubt(undefined), true);
+  #changeIndex(method: string, answer: string, layer: string, field: string): Promise<unknown> {
+    const asked = layerRequest(method, "/indexes/-", answer, layer, { field: text("field", field) });
+    return this.#change(asked, new Doubt(undefined), true);
   }
 
   #newKey(): string | undefined {
@@ -208,60 +209,92 @@ export class Client {
 
   async #write<T>(write: Write): Promise<T> {
     const body = bodyOf(write, this.#newKey());
-    return this.#change(requestOf(body), new Doubt(body.key), body.key !== undefined);
+    const alone = requestOf(body);
+    if (alone) return this.#change(alone, new Doubt(body.key), body.key !== undefined);
+    const [result] = await writeAll(this.#gateways, [new Slot(body)], body.key === undefined);
+    if (!(result instanceof MeanderError)) return result as T;
+    if (result.code === "conflict") result.item = await this.get(body.layer, body.id).catch(() => undefined);
+    throw result;
   }
 
-  async #change<T>(request: Request, doubt: Doubt, repeatable: boolean): Promise<T> {
-    const attempts = new Attempts(this.#gateways, { changes: true, once: !repeatable });
-    for (;;) {
-      try {
-        return await attempts.send<T>(request);
-      } catch (thrown) {
-        const error = asMeanderError(thrown);
-        const told = doubt.note(error);
-        if (!(await attempts.retry(error)) || (error.code === "outcome_unknown" && !repeatable)) throw told;
+  #change<T>(asked: Request, doubt: Doubt, repeatable: boolean): Promise<T> {
+    return this.#gateways.call({ changes: true, once: !repeatable }, async (attempts) => {
+      for (;;) {
+        try {
+          return await attempts.send<T>(asked);
+        } catch (thrown) {
+          const error = asMeanderError(thrown);
+          const told = doubt.note(error);
+          if (!(await attempts.retry(error)) || (error.code === "outcome_unknown" && !repeatable)) throw told;
+        }
       }
-    }
+    });
   }
 
-  async #read<T>(request: Request, terms: Terms): Promise<T> {
-    const attempts = new Attempts(this.#gateways, terms);
-    for (;;) {
-      try {
-        return await attempts.send<T>(request);
-      } catch (error) {
-        if (!(await attempts.retry(asMeanderError(error)))) throw error;
+  #read<T>(asked: Request, terms: Terms): Promise<T> {
+    const run = async (attempts: Attempts): Promise<T> => {
+      for (;;) {
+        try {
+          return await attempts.send<T>(asked);
+        } catch (error) {
+          if (!(await attempts.retry(asMeanderError(error)))) throw error;
+        }
       }
-    }
+    };
+    return terms.waitMs ? run(new Attempts(this.#gateways, terms)) : this.#gateways.call(terms, run);
   }
 
-  async *#pages(request: Request, signal: AbortSignal | undefined): AsyncGenerator<Item> {
+  async #search(asked: Request, signal: AbortSignal | undefined): Promise<Item[]> {
+    return (await this.#read<{ items: Row[] }>(asked, { signal })).items.map(itemOf);
+  }
+
+  async *#pages(first: Request, signal: AbortSignal | undefined): AsyncGenerator<Item> {
     let after: string | undefined;
     do {
-      const page = { ...request, params: { ...request.params, after } };
-      const reply = await this.#read<{ items: Row[]; next?: string }>(page, { signal });
-      yield* reply.items.map(itemOf);
+      const reply = await this.#read<{ items: Row[]; next?: string }>(withParams(first, { after }), { signal });
+      for (const row of reply.items) {
+        signal?.throwIfAborted();
+        yield itemOf(row);
+      }
       after = reply.next;
     } while (after);
   }
 
+  async *#feed(asked: Request, snapshot: boolean, follow: boolean, signal?: AbortSignal): AsyncGenerator<ChangePage> {
+    const waitS = follow ? FEED_WAIT_S : 0;
+    for (;;) {
+      const start = asked.query.cursor ? { wait_s: waitS } : { start: snapshot ? "snapshot" : undefined };
+      type Reply = { changes: ChangeRow[]; cursor: string; more: boolean };
+      const { changes, cursor, more } = await this.#read<Reply>(withParams(asked, start), {
+        signal,
+        waitMs: 1000 * waitS,
+      });
+      asked = withParams(asked, { cursor });
+      yield { changes: changes.map(changeOf), cursor, more };
+      if (!follow && !more) return;
+    }
+  }
+
   async *#events(first: Request, signal: AbortSignal | undefined): AsyncGenerator<WatchEvent> {
-    const request = { ...first, params: { ...first.params }, headers: { Accept: "text/event-stream" } };
+    let asked: Request = { ...first, headers: { Accept: "text/event-stream" } };
+    let wasReady = false;
     const attempts = new Attempts(this.#gateways, { signal, waitMs: HEARTBEAT_MS });
     for (;;) {
       try {
         const messages: EventSourceMessage[] = [];
         const parser = createParser({ onEvent: (message) => messages.push(message) });
-        for await (const part of attempts.stream(request)) {
+        for await (const part of attempts.stream(asked)) {
           parser.feed(part);
           for (const { event, id = "", data } of messages.splice(0)) {
             if (event === "error") throw errorOf(parse(data) as ErrorReply);
-            request.params.cursor = id;
-            yield eventOf(event, id, parse(data) as ChangeRow);
+            asked = withParams(asked, { cursor: id });
+            // Each gateway gives one.
+            yield eventOf(wasReady && event === "ready" ? undefined : event, id, parse(data) as ChangeRow);
+            wasReady ||= event === "ready";
             attempts.progressed();
           }
         }
-        throw new MeanderError("unavailable", "the gateway has ended the stream");
+        throw new MeanderError("unavailable", "the stream of events has ended");
       } catch (error) {
         if (!(await attempts.retry(asMeanderError(error)))) throw error;
       }

@@ -1,27 +1,33 @@
 /** Why a call has failed. */
 import { itemOf, type Item, type Row, type Saved } from "./results.js";
 
-export type ErrorCode =
-  | "invalid"
-  | "unauthorized"
-  | "not_found"
-  | "conflict"
-  | "cursor_expired"
-  | "too_large"
-  | "overloaded"
-  | "unavailable"
-  | "outcome_unknown";
+/** Those with which a gateway gives each code. */
+const STATUSES = {
+  invalid: [400, 405, 415],
+  unauthorized: [401, 403],
+  not_found: [404],
+  conflict: [409],
+  cursor_expired: [410],
+  too_large: [413],
+  overloaded: [429],
+  unavailable: [503],
+  outcome_unknown: [504],
+};
+
+export type ErrorCode = keyof typeof STATUSES;
 
 /** A call has failed. Unless the code is `outcome_unknown`, it has changed nothing. */
 export class MeanderError extends Error {
   override name = "MeanderError";
   /** With `conflict`: the item as it was just afterwards. The results of a batch have none. */
   item?: Item;
-  /** With `conflict`: the ids of the shapes that an `outside` met. */
+  /** With `conflict`: the ids of the shapes that an `outside` met. A replay has none. */
   zones?: string[];
   /** With `outcome_unknown`: repeat the write with this key to learn its outcome, and to have it applied once. */
   key?: string;
   retryAfterS = 0;
+  /** Whether it is the outcome of an earlier request with the same key. */
+  replayed = false;
 
   constructor(
     readonly code: ErrorCode,
@@ -52,12 +58,18 @@ export interface ErrorReply {
   error: { code: ErrorCode; message: string };
   item?: Row;
   zones?: string[];
+  replayed?: boolean;
+}
+
+export function isErrorReply(reply: Partial<ErrorReply>, status: number): reply is ErrorReply {
+  return Object.entries(STATUSES).some(([code, statuses]) => code === reply.error?.code && statuses.includes(status));
 }
 
 export function errorOf(reply: ErrorReply): MeanderError {
   const error = new MeanderError(reply.error.code, reply.error.message);
   error.item = reply.item && itemOf(reply.item);
   error.zones = reply.zones;
+  error.replayed = reply.replayed ?? false;
   return error;
 }
 

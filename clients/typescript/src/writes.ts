@@ -1,7 +1,8 @@
 /** What a write asks for. */
 import type { Outline } from "./areas.js";
 import { MeanderError } from "./errors.js";
-import { itemRequest, type Params, type Request } from "./gateways.js";
+import { kindOf, stringify } from "./json.js";
+import { layerRequest, text, texts, type Params, type Request } from "./requests.js";
 import type { Field } from "./results.js";
 
 export interface Conditions {
@@ -17,7 +18,7 @@ export interface Conditions {
 interface Contents extends Conditions {
   lat?: number;
   lon?: number;
-  value?: string | Uint8Array;
+  value?: string | ArrayBuffer | ArrayBufferView;
   ttlS?: number;
   /** Layers, in each of which some shape must contain the position. */
   inside?: string | string[];
@@ -54,31 +55,38 @@ export function bodyOf(write: Write, key: string | undefined): Body {
     if_absent: ifAbsent,
     if_present: ifPresent,
     ttl_s: ttlS,
-    where: listOf(where),
-    inside: listOf(inside),
-    outside: listOf(outside),
-    ...(value instanceof Uint8Array ? { value_base64: btoa(latin1(value)) } : { value }),
+    where: listOf("where", where),
+    inside: listOf("inside", inside),
+    outside: listOf("outside", outside),
+    ...valueOf(value),
     ...others,
+    layer: text("layer", write.layer),
+    id: text("id", write.id),
     key: write.key ?? key,
   };
 }
 
-function listOf(names: string | string[] | undefined): string[] | undefined {
-  return typeof names === "string" ? [names] : names;
+function listOf(name: string, given: unknown): string[] | undefined {
+  return given === undefined ? undefined : texts(name, given);
 }
 
-export function requestOf({ op, layer, id, key, ...others }: Body): Request {
-  if (op !== "delete") {
-    return { ...itemRequest(op.toUpperCase(), layer, id), body: { ...others, key } };
+function valueOf(value: Contents["value"]): object {
+  const view = kindOf(value).endsWith("ArrayBuffer") ? new DataView(value as ArrayBuffer) : value;
+  if (!ArrayBuffer.isView(view)) return { value };
+  const bytes = new Uint8Array(view.buffer, view.byteOffset, view.byteLength);
+  return { value_base64: btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join("")) };
+}
+
+/** Undefined if it is only safe in a batch: proxies repeat a PUT or DELETE, and a header may not keep its key. */
+export function requestOf({ op, layer, id, key, ...others }: Body): Request | undefined {
+  if (op === "patch" || (op === "put" && key !== undefined)) {
+    const body = stringify({ ...others, key });
+    return { ...layerRequest(op.toUpperCase(), "/items/-", "version", layer, { id }), body };
   }
+  if (key === undefined || !/^[!#-~]+$/.test(key)) return undefined;
   // A proxy may drop the body of a DELETE, and with it the conditions.
-  const headers = key === undefined ? undefined : { "Idempotency-Key": latin1(new TextEncoder().encode(key)) };
-  return { ...itemRequest("DELETE", layer, id, others as Params), headers };
-}
-
-/** A character for each byte, as btoa and headers take them. */
-function latin1(bytes: Uint8Array): string {
-  return Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
+  const request = layerRequest("DELETE", "/items/-", "deleted", layer, { ...(others as Params), id });
+  return { ...request, headers: { "Idempotency-Key": key } };
 }
 
 /** Remembers whether any attempt at one write may have taken effect. */
@@ -90,11 +98,15 @@ export class Doubt {
   /** Returns what the caller must be told if this attempt is the last. */
   note(error: MeanderError): MeanderError {
     if (error.code === "outcome_unknown") this.#cause = error;
-    // These are recorded under the key, so no earlier attempt can have another outcome.
-    if (!this.#cause || (this.key && ["conflict", "not_found", "too_large"].includes(error.code))) return error;
+    if (!this.#cause || (this.key && isRecorded(error))) return error;
     const then = error === this.#cause ? "" : `; then ${error.message}`;
     const unknown = new MeanderError("outcome_unknown", this.#cause.message + then, { cause: error.cause });
     unknown.key = this.key;
     return unknown;
   }
+}
+
+/** Whether no earlier attempt under the key can have another outcome. A wrong URL is not found either. */
+function isRecorded({ replayed, code, message }: MeanderError): boolean {
+  return replayed || code === "conflict" || message.startsWith("there is no item");
 }

@@ -129,6 +129,42 @@ test("a feed gives the items and then each change", async () => {
   assert.deepEqual(opsOf(await all(client.changes({ layer, cursor, follow: false }))), ["put", "drop"]);
 });
 
+test("any kind of bytes is a value, and what JSON would lose is refused", async () => {
+  const layer = randomUUID();
+  const { buffer } = Uint8Array.of(0, 255, 254);
+  for (const value of [buffer.slice(1), new DataView(buffer, 1), new Int8Array(buffer, 1)]) {
+    await client.put(layer, "a", { ...here, value });
+    assert.deepEqual((await client.get(layer, "a"))?.value, Uint8Array.of(255, 254));
+  }
+  for (const patch of [{ value: new Blob(["x"]) }, { fields: new Map([["n", 1]]) }, { fields: { n: new Date(NaN) } }]) {
+    await assert.rejects(client.patch(layer, "a", patch as never), TypeError);
+  }
+  await assert.rejects(client.put(layer, undefined as never, here), TypeError);
+  await assert.rejects(client.search(near, { layer: null as never }), TypeError);
+  await assert.rejects(client.search(near, { layer: [] }), /empty/);
+  assert.throws(() => client.changes({ cursor: "" }), /empty/);
+});
+
+test("a large double keeps its value", async () => {
+  const layer = randomUUID();
+  await client.put(layer, "a", { ...here, fields: { a: 2 ** 60, b: 2 ** 63 } });
+  const { a, b } = (await client.get(layer, "a"))?.fields ?? {};
+  assert.deepEqual([a, Number(b)], [2n ** 60n, 2 ** 63]);
+});
+
+test("a feed begins when it is asked for", async () => {
+  const layer = randomUUID();
+  const pages = client.changes({ layer });
+  await client.put(layer, "a", { ...here });
+  await pages.next();
+  await client.delete(layer, "a");
+  for await (const { changes } of pages) {
+    if (changes.length === 0) continue;
+    assert.equal(changes[0]?.op, "put");
+    break;
+  }
+});
+
 test("fences name the fence, and end with their signal", async () => {
   const layer = randomUUID();
   const geometry = { type: "Point" as const, coordinates: [20, 10] };

@@ -34,18 +34,33 @@ export async function startGateway(secure = false): Promise<{ url: string; child
   return { url, child };
 }
 
+/** What proxies answer in place of a gateway's reply. */
+export const FOREIGN: Record<string, [number, string]> = {
+  "bad-gateway": [502, "<html>Bad Gateway</html>"],
+  "json-text": [502, '{"error":"Bad Gateway"}'],
+  "json-object": [502, '{"error":{"code":502,"message":"Bad Gateway"}}'],
+  lookalike: [503, '{"error":{"code":"unavailable","message":"no upstream"}}'],
+  timeout: [408, ""],
+  portal: [200, '{"ok":true}'],
+};
+
 /** Does to each request what the next word of the script says, and then passes all on. */
-export function relay(script: string[]): typeof fetch {
+export function relay(script: string[], afterLoss?: () => unknown): typeof fetch {
   const failure = (code: string): object => ({ error: { code, message: `${code} by the relay` } });
+  const headers = { "X-Request-Id": "relay", "Retry-After": "1" };
   return async (url, init) => {
-    const action = script.shift();
-    if (action === "refuse")
-      return Response.json(failure("overloaded"), { status: 429, headers: { "Retry-After": "1" } });
-    if (action === "deny") return Response.json(failure("unauthorized"), { status: 401 });
+    const action = script.shift() ?? "pass";
+    if (action === "refuse") return Response.json(failure("overloaded"), { status: 429, headers });
+    if (action === "deny") return Response.json(failure("unauthorized"), { status: 401, headers });
+    if (action === "no-path") return Response.json(failure("not_found"), { status: 404, headers });
     if (action === "refuse-first") return Response.json({ results: [failure("overloaded")] });
     const reply = await fetch(url, init);
-    if (action === "lose") throw new TypeError("fetch failed");
-    return action === "bad-gateway" ? new Response("<html>Bad Gateway</html>", { status: 502 }) : reply;
+    if (action === "lose") {
+      await afterLoss?.();
+      throw new TypeError("fetch failed");
+    }
+    const foreign = FOREIGN[action];
+    return foreign ? new Response(foreign[1], { status: foreign[0] }) : reply;
   };
 }
 

@@ -41,11 +41,18 @@ class Match(TypedDict, total=False):
 
 
 def geojson(shape: GeoJson) -> Mapping[str, Any]:
-    return shape if isinstance(shape, Mapping) else shape.__geo_interface__
+    """A gateway judges the `crs` that GeoJSON names, but a GeoDataFrame's GeoJSON leaves its own out."""
+    if isinstance(shape, Mapping):
+        return shape
+    crs = getattr(shape, "crs", None)
+    if crs is not None and not crs.to_2d().equals("EPSG:4326", ignore_axis_order=True):
+        raise ValueError(f"the coordinates are in {crs}, and not WGS 84 degrees; convert them with to_crs(4326)")
+    return shape.__geo_interface__
 
 
 def request_in(area: Area, path: str | None, params: Mapping[str, Any]) -> Request:
     """Without a path it is the area's own kind of search."""
     if isinstance(area, Circle | Box):
-        return Request("GET", path or ("near" if isinstance(area, Circle) else "box"), {**asdict(area), **params})
-    return Request("POST", path or "within", params, geojson(area))
+        own = "near" if isinstance(area, Circle) else "box"
+        return Request.of("GET", path or own, "count", {**asdict(area), **params})
+    return Request.of("POST", path or "within", "count", params, geojson(area))

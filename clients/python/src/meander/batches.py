@@ -1,23 +1,23 @@
 """Many writes, in requests of a size that gateways take."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 from .errors import MeanderError, OutcomeUnknown, error_of
-from .gateways import Attempts, Request, encode
+from .gateways import Attempts, Gateways, Request
 from .results import Saved
-from .writes import Doubt
+from .writes import Doubt, Write
 
 MOST_WRITES = 1000
-MOST_BYTES = 4 << 20
+MOST_BYTES = 1_000_000
+"""With its commas, a request stays within the 1 MiB that nginx takes by default."""
 
 
 @dataclass(slots=True)
 class Slot:
-    body: dict[str, Any]
+    item: tuple[str, str]
+    body: bytes
     doubt: Doubt
-    size: int
     result: Saved | MeanderError
     is_final: bool = False
 
@@ -26,9 +26,10 @@ class Slot:
         self.is_final = not error.is_transient or (isinstance(error, OutcomeUnknown) and not self.doubt.key)
 
 
-def write_all(attempts: Attempts, bodies: Sequence[dict[str, Any]]) -> list[Saved | MeanderError]:
+def write_all(gateways: Gateways, writes: Iterable[Write], *, once: bool) -> list[Saved | MeanderError]:
     unsent = MeanderError("unavailable", "not sent, since an earlier write of the batch did not get through")
-    slots = [Slot(body, Doubt(body.get("key")), len(encode(body)), unsent) for body in bodies]
+    slots = [Slot((write.layer, write.id), write.in_batch(), Doubt(write.key), unsent) for write in writes]
+    attempts = Attempts(gateways, once=once)
     for chunk in _chunks(slots):
         if not _write_chunk(attempts, chunk):
             break
@@ -39,11 +40,11 @@ def _chunks(slots: Sequence[Slot]) -> Iterator[list[Slot]]:
     chunk: list[Slot] = []
     size = 0
     for slot in slots:
-        if chunk and (len(chunk) == MOST_WRITES or size + slot.size > MOST_BYTES):
+        if chunk and (len(chunk) == MOST_WRITES or size + len(slot.body) > MOST_BYTES):
             yield chunk
             chunk, size = [], 0
         chunk.append(slot)
-        size += slot.size
+        size += len(slot.body)
     yield chunk
 
 
@@ -53,14 +54,17 @@ def _write_chunk(attempts: Attempts, pending: list[Slot]) -> bool:
         # Only one write of an item is under way, or its repeat could undo the next.
         firsts: dict[tuple[str, str], Slot] = {}
         for slot in pending:
-            firsts.setdefault((slot.body["layer"], slot.body["id"]), slot)
+            firsts.setdefault(slot.item, slot)
         sent = list(firsts.values())
         failure = _send(attempts, sent)
-        if any(slot.is_final and isinstance(slot.result, OutcomeUnknown) for slot in sent):
+        in_doubt = [slot for slot in sent if isinstance(slot.result, OutcomeUnknown)]
+        if any(slot.is_final for slot in in_doubt):
             return False
-        if any(slot.is_final for slot in sent):
+        # The progress of others must not keep a write in doubt going until its key is forgotten.
+        if not in_doubt and any(slot.is_final for slot in sent):
             attempts.progressed()
-        if failure and not attempts.retry(failure):
+        # Only a write that is alone in its request can make that too large.
+        if failure and failure.code != "too_large" and not attempts.retry(failure):
             return False
         pending = [slot for slot in pending if not slot.is_final]
     return True
@@ -68,8 +72,9 @@ def _write_chunk(attempts: Attempts, pending: list[Slot]) -> bool:
 
 def _send(attempts: Attempts, slots: list[Slot]) -> MeanderError | None:
     """Returns the failure of the whole request, or else one that may pass."""
+    body = b'{"writes":[%s]}' % b",".join(slot.body for slot in slots)
     try:
-        reply = attempts.send(Request("POST", "batch", body={"writes": [slot.body for slot in slots]}), changes=True)
+        reply = attempts.send(Request("POST", "batch", "results", body=body), changes=True)
     except MeanderError as error:
         for slot in slots:
             slot.fail(error)

@@ -5,15 +5,18 @@ import os
 import ssl
 import uuid
 from collections.abc import Generator, Iterable, Iterator, Sequence
+from contextlib import closing, suppress
 from dataclasses import replace
-from typing import Any, Self, Unpack
+from itertools import chain
+from typing import Any, Self, Unpack, cast
 
-from httpx_sse import EventSource
+from httpx_sse import EventSource, SSEError
 
 from .areas import Area, GeoJson, Match, geojson, request_in
+from .arguments import text
 from .batches import write_all
-from .errors import BatchError, MeanderError, NotFound, OutcomeUnknown, error_of
-from .gateways import Attempts, Gateways, Request, item_request
+from .errors import BatchError, Conflict, MeanderError, NotFound, OutcomeUnknown, error_of
+from .gateways import Attempts, Gateways, Request, layer_request
 from .results import Change, ChangePage, Event, Item, Items, Saved
 from .writes import Conditions, Doubt, PatchOptions, PutOptions, Write
 
@@ -22,12 +25,27 @@ FEED_WAIT_S = 10
 HEARTBEAT_S = 6
 
 
-def _index_request(method: str, layer: str, field: str) -> Request:
-    return Request(method, "layers/-/indexes/-", {"layer": layer, "field": field})
+def _index_request(method: str, answer: str, layer: str, field: str) -> Request:
+    return layer_request(method, "/indexes/-", answer, layer, {"field": text("field", field)})
+
+
+def _begun(events: Generator[Event, None, None]) -> Generator[Event, None, None]:
+    """Waits for the first event now. A generator that has yet to start would not pass a `close` on."""
+
+    def rest() -> Generator[Event | None, None, None]:
+        with closing(events):
+            first = next(events)
+            yield None
+            yield first
+            yield from events
+
+    begun = rest()
+    next(begun)
+    return cast(Generator[Event, None, None], begun)
 
 
 class Client:
-    """Threads may share one. A call is repeated through other gateways until it has an outcome, or times out."""
+    """Threads and forks may share one. A call is repeated through other gateways until it has an outcome."""
 
     def __init__(
         self,
@@ -67,8 +85,8 @@ class Client:
 
     def batch(self, writes: Iterable[Write]) -> list[Saved]:
         """Any number of writes, not atomically. Those of one item apply in order. Raises BatchError if any fails."""
-        bodies = [{"op": w.op, "layer": w.layer, "id": w.id, **w.body(self._new_key())} for w in writes]
-        results = write_all(Attempts(self._gateways, once=not self._request_keys), bodies)
+        keyed = (write.keyed(self._new_key()) for write in writes)
+        results = write_all(self._gateways, keyed, once=not self._request_keys)
         saved = [result for result in results if isinstance(result, Saved)]
         if len(saved) < len(results):
             raise BatchError(results)
@@ -76,11 +94,15 @@ class Client:
 
     def drop(self, layer: str) -> None:
         """Deletes every item of the layer."""
-        self._change(Request("DELETE", "layers/-", {"layer": layer}), Doubt(None), repeatable=True)
+        try:
+            name = self._read(layer_request("POST", "/drops", "drop", layer, {}))["drop"]
+        except NotFound:
+            name = None  # A gateway of 0.7.0 gives none, so its drop is not repeated.
+        self._change(layer_request("DELETE", "", "deleted", layer, {"drop": name}), Doubt(None), repeatable=bool(name))
 
     def get(self, layer: str, id: str) -> Item | None:
         try:
-            return Item.of(self._read(item_request("GET", layer, id, {})))
+            return Item.of(self._read(layer_request("GET", "/items/-", "version", layer, {"id": text("id", id)})))
         except NotFound as error:
             # A wrong URL is not found either.
             if "has no item" in error.message:
@@ -115,7 +137,7 @@ class Client:
     ) -> Items:
         """The items within the radius of a LineString, in order along it unless another is given."""
         params = {**match, "radius_m": radius_m, "limit": limit, "order": order, "values": values, "versions": True}
-        return Items(map(Item.of, self._read(Request("POST", "along", params, geojson(route)))["items"]))
+        return Items(map(Item.of, self._read(Request.of("POST", "along", "items", params, geojson(route)))["items"]))
 
     def nearest(
         self, area: Area, *, page_size: int = 1000, values: bool = True, **match: Unpack[Match]
@@ -128,14 +150,14 @@ class Client:
     ) -> Items:
         """The shapes that contain the point, by layer and then id. Their outlines take a get of each."""
         params = {**match, "lat": lat, "lon": lon, "values": values, "geometry": geometry, "versions": True}
-        return Items(map(Item.of, self._read(Request("GET", "containing", params))["items"]))
+        return Items(map(Item.of, self._read(Request.of("GET", "containing", "items", params))["items"]))
 
     def count(self, area: Area, **match: Unpack[Match]) -> int:
         return int(self._read(request_in(area, "count", match))["count"])
 
     def items(self, layer: str, *, page_size: int = 1000, values: bool = True) -> Iterator[Item]:
         """All of a layer, a page at a time. An item that exists throughout comes once, however it moves."""
-        return self._pages(Request("GET", "layers/-/items", {"layer": layer, "limit": page_size, "values": values}))
+        return self._pages(layer_request("GET", "/items", "items", layer, {"limit": page_size, "values": values}))
 
     def lookup(
         self,
@@ -147,61 +169,71 @@ class Client:
         values: bool = True,
     ) -> Iterator[Item]:
         """The items with a value in an indexed field, such as "user=u17". One that matches throughout comes once."""
-        if not where and not filter:
+        params = {"where": where, "filter": filter, "limit": page_size, "values": values}
+        request = layer_request("GET", "/items", "items", layer, params)
+        if not request.params.get("where") and not filter:
             raise ValueError("a lookup needs a condition")
-        params = {"layer": layer, "where": where, "filter": filter, "limit": page_size, "values": values}
-        return self._pages(Request("GET", "layers/-/items", params))
+        return self._pages(request)
 
     def create_index(self, layer: str, field: str) -> None:
         """Returns when it is ready. A build that outlasts the timeout goes on, and a repeat waits for it."""
-        self._change(_index_request("PUT", layer, field), Doubt(None), repeatable=True)
+        self._change(_index_request("PUT", "ready", layer, field), Doubt(None), repeatable=True)
 
     def drop_index(self, layer: str, field: str) -> None:
-        self._change(_index_request("DELETE", layer, field), Doubt(None), repeatable=True)
+        self._change(_index_request("DELETE", "deleted", layer, field), Doubt(None), repeatable=True)
 
     def indexes(self, layer: str) -> dict[str, bool]:
         """The indexed fields, and whether each is ready."""
-        reply = self._read(Request("GET", "layers/-/indexes", {"layer": layer}))
+        reply = self._read(layer_request("GET", "/indexes", "indexes", layer, {}))
         return {row["field"]: row["ready"] for row in reply["indexes"]}
 
     def layers(self) -> dict[str, int]:
         """The number of items in each."""
-        return {row["layer"]: row["count"] for row in self._read(Request("GET", "layers"))["layers"]}
+        return {row["layer"]: row["count"] for row in self._read(Request("GET", "layers", "layers"))["layers"]}
 
     def changes(
-        self, layer: str | Sequence[str] = (), *, cursor: str | None = None, snapshot: bool = False, follow: bool = True
+        self,
+        layer: str | Sequence[str] | None = None,
+        *,
+        cursor: str | None = None,
+        snapshot: bool = False,
+        follow: bool = True,
     ) -> Iterator[ChangePage]:
         """Every change from the cursor on. Without one: from now, or with `snapshot` every item first.
 
         It ends only without `follow`, once it has caught up.
         """
-        wait_s = FEED_WAIT_S if follow else 0
-        while True:
-            start = {"cursor": cursor, "wait_s": wait_s} if cursor else {"start": "snapshot" if snapshot else None}
-            reply = self._read(Request("GET", "changes", {"layer": layer, **start}), wait_s)
-            cursor = reply["cursor"]
-            yield ChangePage([Change.of(row) for row in reply["changes"]], reply["cursor"], reply["more"])
-            if not follow and not reply["more"]:
-                return
+        request = Request.of("GET", "changes", "cursor", {"layer": layer, "cursor": cursor})
+        pages = self._feed(request, snapshot, follow)
+        return pages if cursor or snapshot else chain([next(pages)], pages)
 
     def watch(
         self, area: Area, *, cursor: str | None = None, values: bool = True, **match: Unpack[Match]
     ) -> Generator[Event, None, None]:
         """The items of an area, and then each that enters it, changes in it or leaves it."""
-        return self._events(request_in(area, "watch", {**match, "values": values}), cursor)
+        return self._events(request_in(area, "watch", {**match, "values": values, "cursor": cursor}))
 
     def fences(
-        self, fences: GeoJson, *, layer: str | Sequence[str] = (), cursor: str | None = None
+        self, fences: GeoJson, *, layer: str | Sequence[str] | None = None, cursor: str | None = None
     ) -> Generator[Event, None, None]:
-        """Each item that enters or leaves a feature of this FeatureCollection."""
-        return self._events(Request("POST", "fences", {"layer": layer}, geojson(fences)), cursor)
+        """Each item that enters or leaves a feature of this FeatureCollection, from the cursor on or from now."""
+        events = self._events(Request.of("POST", "fences", "", {"layer": layer, "cursor": cursor}, geojson(fences)))
+        return events if cursor else _begun(events)
 
     def _new_key(self) -> str | None:
         return uuid.uuid4().hex if self._request_keys else None
 
     def _write(self, write: Write) -> Saved:
-        body = write.body(self._new_key())
-        return Saved.of(self._change(write.request(body), Doubt(body.get("key")), repeatable="key" in body))
+        write = write.keyed(self._new_key())
+        if request := write.request():
+            return Saved.of(self._change(request, Doubt(write.key), repeatable=write.key is not None))
+        [result] = write_all(self._gateways, [write], once=write.key is None)
+        if isinstance(result, Saved):
+            return result
+        if isinstance(result, Conflict):
+            with suppress(MeanderError):
+                result.item = self.get(write.layer, write.id)
+        raise result
 
     def _change(self, request: Request, doubt: Doubt, *, repeatable: bool) -> Any:  # noqa: ANN401
         attempts = Attempts(self._gateways, once=not repeatable)
@@ -228,21 +260,38 @@ class Client:
             yield from map(Item.of, reply["items"])
             if not reply.get("next"):
                 return
-            request = replace(request, params={**request.params, "after": reply["next"]})
+            request = request.with_params(after=reply["next"])
 
-    def _events(self, request: Request, cursor: str | None) -> Generator[Event, None, None]:
-        attempts = Attempts(self._gateways, wait_s=HEARTBEAT_S)
+    def _feed(self, request: Request, snapshot: bool, follow: bool) -> Iterator[ChangePage]:
+        wait_s = FEED_WAIT_S if follow else 0
         while True:
-            params = {**request.params, "cursor": cursor}
+            start = {"wait_s": wait_s} if "cursor" in request.params else {"start": "snapshot" if snapshot else None}
+            reply = self._read(request.with_params(**start), wait_s)
+            request = request.with_params(cursor=reply["cursor"])
+            yield ChangePage([Change.of(row) for row in reply["changes"]], reply["cursor"], reply["more"])
+            if not follow and not reply["more"]:
+                return
+
+    def _events(self, request: Request) -> Generator[Event, None, None]:
+        attempts = Attempts(self._gateways, wait_s=HEARTBEAT_S)
+        request = replace(request, headers={"Accept": "text/event-stream"})
+        was_ready = False
+        while True:
+            process = os.getpid()
             try:
-                with attempts.open(replace(request, params=params, headers={"Accept": "text/event-stream"})) as reply:
+                with attempts.open(request) as reply, suppress(SSEError):
                     for event in EventSource(reply).iter_sse():
                         if event.event == "error":
                             raise error_of(event.json())
-                        cursor = event.id
-                        yield Event.of(event.event, cursor, json.loads(event.data))
+                        request = request.with_params(cursor=event.id)
+                        # Each gateway gives one.
+                        name = "message" if was_ready and event.event == "ready" else event.event
+                        was_ready |= name == "ready"
+                        yield Event.of(name, event.id, json.loads(event.data))
                         attempts.progressed()
-                raise MeanderError("unavailable", "the gateway has ended the stream")
+                        if os.getpid() != process:
+                            break
+                raise MeanderError("unavailable", "the stream of events has ended")
             except MeanderError as error:
                 if not attempts.retry(error):
                     raise

@@ -15,6 +15,8 @@ class MeanderError(Exception):
         """The HTTP API's code, such as `invalid`, `overloaded` or `unavailable`."""
         self.message = message
         self.retry_after_s = 0.0
+        self.replayed = False
+        """Whether it is the outcome of an earlier request with the same key."""
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -31,7 +33,7 @@ class Conflict(MeanderError):
     item: Item | None = None
     """As it was just afterwards. The results of a batch have none."""
     zones: Sequence[str] = ()
-    """The ids of the shapes that an `outside` met."""
+    """The ids of the shapes that an `outside` met. A replay has none."""
 
 
 class NotFound(MeanderError):
@@ -62,6 +64,19 @@ class BatchError(Exception):
         return f"{len(failures)} of {len(self.results)} writes failed, the first with {failures[0]}"
 
 
+STATUSES = {
+    "invalid": (400, 405, 415),
+    "unauthorized": (401, 403),
+    "not_found": (404,),
+    "conflict": (409,),
+    "cursor_expired": (410,),
+    "too_large": (413,),
+    "overloaded": (429,),
+    "unavailable": (503,),
+    "outcome_unknown": (504,),
+}
+"""Those with which a gateway gives each code."""
+
 _BY_CODE = {
     "conflict": Conflict,
     "not_found": NotFound,
@@ -73,6 +88,7 @@ _BY_CODE = {
 def error_of(reply: Mapping[str, Any]) -> MeanderError:
     code = reply["error"]["code"]
     error = _BY_CODE.get(code, MeanderError)(code, reply["error"]["message"])
+    error.replayed = reply.get("replayed", False)
     if isinstance(error, Conflict):
         error.item = Item.of(reply["item"]) if "item" in reply else None
         error.zones = reply.get("zones", ())

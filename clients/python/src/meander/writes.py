@@ -1,14 +1,17 @@
 """What a write asks for."""
 
 import base64
+import json
+import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from numbers import Integral
 from typing import Any, Literal, Self, TypedDict, Unpack
 
 from .areas import GeoJson, geojson
+from .arguments import encode, fields, text, texts
 from .errors import MeanderError, OutcomeUnknown
-from .gateways import Request, item_request
+from .gateways import Request, layer_request
 from .results import Field
 
 
@@ -50,50 +53,73 @@ class PatchOptions(Contents, total=False):
 
 @dataclass(frozen=True, slots=True)
 class Write:
-    """One write of a batch. Make it with `put`, `patch` or `delete`."""
+    """One write of a batch. Make it with `put`, `patch` or `delete`, which copy what they are given."""
 
     op: Literal["put", "patch", "delete"]
     layer: str
     id: str
-    options: Mapping[str, Any]
+    members: Mapping[str, Any]
+    """As a gateway reads them."""
 
     @classmethod
     def put(cls, layer: str, id: str, **options: Unpack[PutOptions]) -> Self:
-        return cls("put", layer, id, options)
+        return cls("put", text("layer", layer), text("id", id), _members(options))
 
     @classmethod
     def patch(cls, layer: str, id: str, **options: Unpack[PatchOptions]) -> Self:
-        return cls("patch", layer, id, options)
+        return cls("patch", text("layer", layer), text("id", id), _members(options))
 
     @classmethod
     def delete(cls, layer: str, id: str, **options: Unpack[Conditions]) -> Self:
-        return cls("delete", layer, id, options)
+        if any(value is None for name, value in options.items() if name != "key"):
+            raise TypeError("a condition of a delete is None")
+        return cls("delete", text("layer", layer), text("id", id), _members(options))
 
-    def body(self, key: str | None) -> dict[str, Any]:
+    @property
+    def key(self) -> str | None:
+        return self.members.get("key")
+
+    def keyed(self, key: str | None) -> Self:
         """The key is for a write that has none of its own."""
-        body = dict(self.options)
-        if key and body.get("key") is None:
-            body["key"] = key
-        if isinstance(body.get("value"), bytes):
-            body["value_base64"] = base64.b64encode(body.pop("value")).decode()
-        if isinstance(body.get("if_version"), Integral):
-            body["if_version"] = str(body["if_version"])
-        for name in ("where", "inside", "outside"):
-            if isinstance(body.get(name), str):
-                body[name] = [body[name]]
-        if body.get("geometry") is not None:
-            body["geometry"] = geojson(body["geometry"])
-        return body
+        return self if key is None or self.key is not None else replace(self, members={**self.members, "key": key})
 
-    def request(self, body: Mapping[str, Any]) -> Request:
+    def in_batch(self) -> bytes:
+        return encode({**self.members, "op": self.op, "layer": self.layer, "id": self.id})
+
+    def request(self) -> Request | None:
+        """None if it is only safe in a batch: proxies repeat a PUT or DELETE, and a header may not keep its key."""
+        if self.op == "patch" or (self.op == "put" and self.key is not None):
+            return layer_request(self.op.upper(), "/items/-", "version", self.layer, {"id": self.id}, self.members)
+        if self.key is None or not re.fullmatch("[!#-~]+", self.key):
+            return None
         # A proxy may drop the body of a DELETE, and with it the conditions.
-        if self.op == "delete":
-            params = {name: value for name, value in body.items() if name != "key"}
-            if None in params.values():
-                raise TypeError("a condition of a delete is None")
-            headers = {"Idempotency-Key": body["key"]} if "key" in body else {}
-            return item_request("DELETE", self.layer, self.id, params, headers=headers)
-        return item_request(self.op.upper(), self.layer, self.id, {}, body)
+        request = layer_request(
+            "DELETE", "/items/-", "deleted", self.layer, {**self.members, "id": self.id, "key": None}
+        )
+        return replace(request, headers={"Idempotency-Key": self.key})
+
+
+def _members(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Unknown names and None are passed on, for the gateway to judge."""
+    members: dict[str, Any] = {}
+    for name, value in options.items():
+        if value is None:
+            members[name] = None
+        elif name == "value" and isinstance(value, bytes | bytearray | memoryview):
+            members["value_base64"] = base64.b64encode(value).decode()
+        elif name == "if_version" and isinstance(value, Integral):
+            members[name] = str(int(value))
+        elif name in ("where", "inside", "outside"):
+            members[name] = texts(name, value)
+        elif name in ("fields", "add"):
+            members[name] = fields(name, value)
+        elif name == "key":
+            members[name] = text(name, value)
+        elif isinstance(value, str | int | float):
+            members[name] = value
+        else:
+            members[name] = json.loads(encode(geojson(value) if name == "geometry" else value))
+    return members
 
 
 class Doubt:
@@ -107,10 +133,14 @@ class Doubt:
         """Returns what the caller must be told if this attempt is the last."""
         if isinstance(error, OutcomeUnknown):
             self._cause = error
-        # These are recorded under the key, so no earlier attempt can have another outcome.
-        if self._cause is None or (self.key and error.code in ("conflict", "not_found", "too_large")):
+        if self._cause is None or (self.key and _is_recorded(error)):
             return error
         then = "" if error is self._cause else f"; then {error}"
         unknown = OutcomeUnknown("outcome_unknown", self._cause.message + then)
         unknown.key = self.key
         return unknown
+
+
+def _is_recorded(error: MeanderError) -> bool:
+    """Whether no earlier attempt under the key can have another outcome. A wrong URL is not found either."""
+    return error.replayed or error.code == "conflict" or error.message.startswith("there is no item")
