@@ -1,18 +1,18 @@
 package dev.meander.server.home.admission;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.meander.protocol.Wire;
+import dev.meander.server.home.admission.Places.Waiter;
 import dev.meander.wire.Failure;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Bounds the writes in one queue, and keeps the others in a line before it, where they can still be refused. The package has the rules. */
 public final class Window {
-    /** A write gives its places up after so long, or one that waits for another range would hold up this one's writers. */
-    public static final long PLACE_NANOS = 1_000_000_000;
 
     /** A queue that is not late has room for a burst of so many, beyond its size. */
     private static final int BURST = 1024;
@@ -55,12 +55,14 @@ public final class Window {
     private static final Failure NO_TIME = Wire.failure(
             Failure.Code.NOT_SENT, Wire.GROUND_SILENT, "a range that the write needs is behind with earlier ones");
 
-    private record Waiter(long sinceNanos, long deadlineNanos, Consumer<@Nullable Failure> verdict) {}
+    private static final Comparator<Waiter> OLDEST_FIRST =
+            Comparator.<Waiter>comparingLong(waiter -> waiter.sinceNanos).thenComparingLong(waiter -> waiter.number);
 
     private final LongSupplier clock;
     private final Executor soon;
     private final Supplier<Failure> overloaded;
-    private final ArrayDeque<Waiter> line = new ArrayDeque<>(0);
+    private final PriorityQueue<Waiter> line = new PriorityQueue<>(1, OLDEST_FIRST);
+    private long joined;
     private int held;
 
     private double size = FAIR_STEP;
@@ -103,25 +105,53 @@ public final class Window {
         this.overloaded = overloaded;
     }
 
-    /** False if the write must {@link #await} room. Otherwise it must {@link #leave} later. */
-    public boolean tryEnter() {
-        boolean room = line.isEmpty() && hasRoom();
-        held += room ? 1 : 0;
-        return room;
+    /** Starts at the size of the window whose ground it has taken over. */
+    public void inherit(Window parent) {
+        size = parent.size;
     }
 
-    /** The verdict is null once the write has entered. */
-    public void await(long deadlineNanos, Consumer<@Nullable Failure> verdict) {
-        line.add(new Waiter(clock.getAsLong(), deadlineNanos, verdict));
+    /** Whether it has grown, so that it has something to {@linkplain #inherit hand down}. */
+    public boolean isWide() {
+        return size > 2 * FAIR_STEP;
     }
 
-    public void leave() {
+    /** For a write that has just come. */
+    boolean isOpen() {
+        return line.isEmpty() && hasRoom(0);
+    }
+
+    /** For a write whose turn has come in another line. */
+    boolean letsIn(Waiter waiter) {
+        return !stuck
+                && (line.isEmpty() || waiter.sinceNanos <= line.element().sinceNanos)
+                && hasRoom(waiter.lines * FAIR_STEP);
+    }
+
+    void add(Waiter waiter) {
+        waiter.joinedNanos = clock.getAsLong();
+        waiter.number = joined++;
+        waiter.lines++;
+        line.add(waiter);
+    }
+
+    /** A write that has waited is about to enter. */
+    void pace() {
+        pacedNanos =
+                Math.max(pacedNanos, clock.getAsLong() - TICK_NANOS) + (late ? (long) (tookNanos / size / PACE) : 0);
+    }
+
+    void enter() {
+        held++;
+    }
+
+    void leave() {
+        checkState(held > 0, "a place is given up twice");
         held--;
         proceedSoon();
     }
 
     /** A write that has had a place is done. It had room everywhere from {@code enteredNanos} on. */
-    public void done(long enteredNanos, long nowNanos) {
+    void done(long enteredNanos, long nowNanos) {
         tookNanos = nowNanos - Math.max(enteredNanos, movingNanos);
         double gain = Math.min(2, (double) targetNanos / Math.max(1, nowNanos - enteredNanos));
         if (gain < 1 || size < 2 * (held + line.size())) {
@@ -169,7 +199,8 @@ public final class Window {
     public void tick(long waitedNanos, long idleNanos, long explainedNanos, boolean excused) {
         long now = clock.getAsLong();
         targetNanos = Math.min(MOST_TARGET_NANOS, TARGET_NANOS + 2 * idleNanos);
-        boolean lineIsLate = !line.isEmpty() && now - line.element().sinceNanos > LATE_NANOS;
+        long inLineNanos = longestInLine(now);
+        boolean lineIsLate = inLineNanos > LATE_NANOS;
         lateNanos = lineIsLate || waitedNanos > LATE_NANOS + idleNanos ? now : lateNanos;
         late = now - lateNanos < PATIENCE_NANOS;
         stuck = waitedNanos > explainedNanos;
@@ -184,24 +215,33 @@ public final class Window {
         }
         standingNanos = standing ? standingNanos : now;
         finishedStanding = standing ? finishedStanding : 0;
-        if (growing && !mayPass(now)) {
+        if (growing && !mayPass(inLineNanos, now)) {
             growing = false;
             sheddingUntilNanos = now + PATIENCE_NANOS;
         }
         proceed();
     }
 
+    /** What a write has waited in other lines says nothing of this queue. */
+    private long longestInLine(long now) {
+        long first = now;
+        for (Waiter waiter : line) {
+            first = Math.min(first, waiter.joinedNanos);
+        }
+        return now - first;
+    }
+
     /** Whether a growing line could still be that of a burst. One that has lately been refusing has met the same overload again. */
-    private boolean mayPass(long now) {
+    private boolean mayPass(long inLineNanos, long now) {
         long stoodNanos = now - standingNanos;
         boolean small = line.size() * stoodNanos <= finishedStanding * BURST_NANOS;
-        return (small || now - line.element().sinceNanos <= UNSURE_NANOS)
+        return (small || inLineNanos <= UNSURE_NANOS)
                 && stoodNanos <= LASTING_NANOS
                 && now - sheddingUntilNanos > LASTING_NANOS;
     }
 
-    private boolean hasRoom() {
-        return held < size + (late ? 0 : BURST);
+    private boolean hasRoom(int margin) {
+        return held < size + margin + (late ? 0 : BURST);
     }
 
     private boolean isMoving(long now) {
@@ -219,19 +259,17 @@ public final class Window {
         due = false;
         long now = clock.getAsLong();
         for (Waiter next; (next = line.peek()) != null; ) {
-            if (now >= next.deadlineNanos) {
-                line.remove().verdict.accept(NO_TIME);
-            } else if (now < sheddingUntilNanos && now - next.sinceNanos > LATE_NANOS) {
+            if (now >= next.deadlineNanos || !next.applicant.isWaiting()) {
+                line.remove().applicant.decided(NO_TIME);
+            } else if (now < sheddingUntilNanos && now - next.joinedNanos > LATE_NANOS) {
                 sheddingUntilNanos = now + PATIENCE_NANOS;
                 lateNanos = now;
-                line.remove().verdict.accept(overloaded.get());
-            } else if (stuck || (hasRoom() && isMoving(now) && next.deadlineNanos - now < 2 * tookNanos)) {
+                line.remove().applicant.decided(overloaded.get());
+            } else if (stuck || (hasRoom(0) && isMoving(now) && next.deadlineNanos - now < 2 * tookNanos)) {
                 // It would most likely end in doubt.
-                line.remove().verdict.accept(overloaded.get());
-            } else if (hasRoom() && now >= pacedNanos) {
-                held++;
-                pacedNanos = Math.max(pacedNanos, now - TICK_NANOS) + (late ? (long) (tookNanos / size / PACE) : 0);
-                line.remove().verdict.accept(null);
+                line.remove().applicant.decided(overloaded.get());
+            } else if (hasRoom(0) && now >= pacedNanos) {
+                line.remove().takeTurn(this);
             } else {
                 return;
             }

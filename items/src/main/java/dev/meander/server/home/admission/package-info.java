@@ -24,6 +24,18 @@
  *   <li><b>A queue that holds a write for longer than a failure explains takes none</b> ({@code Failover}).
  * </ol>
  *
+ * <p><b>Several windows.</b> A write needs those of its home and of up to two ground ranges. It takes its {@code Places} in all at one
+ * instant, and until then has none. So writes cannot wait for each other, and the writers of a dead range take nothing from a sound one.
+ *
+ * <ol>
+ *   <li><b>It stands in one line at a time, and in each by its age.</b> When its turn comes and another window does not let it in, it goes
+ *       to that one's line, ahead of all that came after it.
+ *   <li><b>A window lets it in from another line if no older write waits there, even a little beyond its size.</b> Two busy windows
+ *       seldom have a free place at the same instant. The margin grows with each line that it has stood in, so none is passed back and
+ *       forth for ever.
+ *   <li><b>A move gives up the place at its destination once it has arrived.</b>
+ * </ol>
+ *
  * <p>Writes join a line only while half of the server's memory for writes is free ({@code WriteBudget}).
  */
 package dev.meander.server.home.admission;

@@ -80,6 +80,9 @@ public final class GroundCaller {
     /** Some of those, by the low bits of their ids. A look here is one cache miss, and in the map three. */
     private final @Nullable GroundTarget[] recent = new GroundTarget[RECENT_TARGETS];
 
+    /** Those whose windows had grown at the last tick. They are few. */
+    private List<GroundTarget> wide = List.of();
+
     /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
 
@@ -269,6 +272,9 @@ public final class GroundCaller {
         links.values().removeIf(link -> link.isForgotten(nowNanos));
         List.copyOf(links.values()).forEach(link -> link.tick(nowNanos));
         List.copyOf(targets.values()).forEach(target -> target.tick(nowNanos));
+        wide = targets.values().stream()
+                .filter(target -> target.window.isWide())
+                .toList();
     }
 
     void route(Step step) {
@@ -496,6 +502,11 @@ public final class GroundCaller {
         if (target == null) {
             target = new GroundTarget(services, this, route.hint(), key);
             targets.put(route.id(), target);
+            for (GroundTarget parent : wide) {
+                if (parent.hasServed(key)) {
+                    target.window.inherit(parent.window);
+                }
+            }
         }
         target.follow(route.hint());
         return target;

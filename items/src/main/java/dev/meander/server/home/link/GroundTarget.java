@@ -4,6 +4,7 @@ import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
 import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.StepAnswer;
@@ -101,6 +102,9 @@ final class GroundTarget implements GroundLink.Waiter {
     private long generation;
     private Members members;
 
+    /** What it has lately had, with the pieces that have been split off it. */
+    private Span formerSpan;
+
     private Key key;
 
     /** Why the range last said that it was unavailable, until it has a leader again. */
@@ -129,9 +133,15 @@ final class GroundTarget implements GroundLink.Waiter {
         this.hint = hint;
         this.generation = hint.getRange().getGeneration();
         this.members = hint.getRange().getMembers();
+        this.formerSpan = Wire.span(hint.getRange());
         this.key = key;
         this.answeredNanos = services.loop().nanos();
         this.leader = new GroundLeader(services.loop(), hint, this::flushSoon);
+    }
+
+    /** Whether this server's writes for the key have come here until lately. */
+    boolean hasServed(Key ground) {
+        return formerSpan.contains(ground) || Wire.span(hint.getRange()).contains(ground);
     }
 
     boolean isIdle() {
@@ -207,6 +217,9 @@ final class GroundTarget implements GroundLink.Waiter {
         }
         if (newer.getTerm() > hint.getTerm() && newer.getLeader() != 0) {
             lead(newer.getLeader());
+        }
+        if (newer.getRange().getGeneration() != generation) {
+            formerSpan = Wire.span(hint.getRange());
         }
         hint = newer;
         generation = newer.getRange().getGeneration();

@@ -9,7 +9,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
-import dev.meander.server.home.admission.Window;
+import dev.meander.server.home.admission.Places;
 import dev.meander.server.home.index.HomeIndexes;
 import dev.meander.server.home.index.LedHome;
 import dev.meander.server.home.link.GroundCaller;
@@ -246,7 +246,7 @@ final class HomeLeader {
         }
         List.copyOf(inserts).forEach(insert -> insert.giveUpIfStuck(nowNanos));
         itemWrites.values().stream()
-                .takeWhile(itemWrite -> nowNanos - itemWrite.createdNanos > Window.PLACE_NANOS)
+                .takeWhile(itemWrite -> nowNanos - itemWrite.createdNanos > Places.MOST_NANOS)
                 .toList()
                 .forEach(itemWrite -> itemWrite.tick(nowNanos));
     }

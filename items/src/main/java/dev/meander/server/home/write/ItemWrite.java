@@ -21,6 +21,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.protocol.WriteRecord;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.ServerStage;
+import dev.meander.server.home.admission.Places;
 import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.link.Inspector;
@@ -91,11 +92,7 @@ final class ItemWrite implements GroundCaller.Sender {
     /** The request that waits to hear whether its ground can take it, or for room there, if any. */
     private @Nullable Request checking;
 
-    /** The windows in which it has a place, or has had one if it has {@link #left}. */
-    private final List<Window> places = new ArrayList<>(3);
-
-    private long enteredNanos;
-    private boolean left;
+    private final Places places;
 
     /** How many such requests have been handed back. Their verdicts still come. */
     private int handedBack;
@@ -116,6 +113,7 @@ final class ItemWrite implements GroundCaller.Sender {
         this.home = home;
         this.createdNanos = home.services.loop().nanos();
         this.name = name;
+        this.places = new Places(home.services.loop()::nanos);
     }
 
     /** Waiting behind this write counts as joining the queue that it is in. */
@@ -349,38 +347,27 @@ final class ItemWrite implements GroundCaller.Sender {
 
     private void awaitRoom(@Nullable Key to, @Nullable Key from) {
         boolean invited = terms().equals(HomeLeader.Terms.NONE);
-        Window full = invited ? null : enter(home.ground.windowOf(to));
-        full = invited || full != null ? full : enter(home.ground.windowOf(from));
-        full = invited || full != null ? full : enter(home.log.window);
-        if (full == null) {
-            enteredNanos = home.services.loop().nanos();
+        if (places.tryTake(invited ? List.of() : windowsOf(to, from))) {
             inspect(row.cell());
         } else {
-            await(full, () -> awaitRoom(to, from));
+            checking = request;
+            places.await(new Waiting(to, from), terms().deadlineNanos());
         }
     }
 
-    /** Gives the window back if it has no room. */
-    private @Nullable Window enter(@Nullable Window window) {
-        if (window == null || places.contains(window)) {
-            return null;
+    /** The destination's comes first. */
+    private List<Window> windowsOf(@Nullable Key to, @Nullable Key from) {
+        List<Window> windows = new ArrayList<>(3);
+        Window destination = home.ground.windowOf(to);
+        Window origin = home.ground.windowOf(from);
+        if (destination != null) {
+            windows.add(destination);
         }
-        return window.tryEnter() && places.add(window) ? null : window;
-    }
-
-    private void await(Window window, Runnable next) {
-        checking = request;
-        int earlier = handedBack;
-        window.await(terms().deadlineNanos(), refusal -> {
-            if (refusal == null && handedBack == earlier && home.isCurrent()) {
-                places.add(window);
-            } else if (refusal == null) {
-                window.leave();
-            }
-            if (handedBack == earlier) {
-                goOn(refusal, next);
-            }
-        });
+        if (origin != null && !origin.equals(destination)) {
+            windows.add(origin);
+        }
+        windows.add(home.log.window);
+        return windows;
     }
 
     /** Its client is about to give up, and would not know that a write which waits unlogged for the ground has had no effect. */
@@ -441,10 +428,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
     void logged(Decision decision) {
         passed(ServerStage.HOME_COMMIT);
-        if (places.remove(home.log.window)) {
-            home.log.window.done(enteredNanos, waitingNanos);
-            home.log.window.leave();
-        }
+        places.done(home.log.window, waitingNanos);
         existed = decision.existed();
         if (decision.pending() != null) {
             drive(decision.pending());
@@ -526,6 +510,7 @@ final class ItemWrite implements GroundCaller.Sender {
             case ARRIVED -> {
                 current.arrived = true;
                 departing = true;
+                places.doneInFirst(home.services.loop().nanos());
                 home.services.counters().count(MOVES_ACROSS_RANGES);
                 sendStep();
             }
@@ -545,7 +530,7 @@ final class ItemWrite implements GroundCaller.Sender {
                     home.overtaken.remove(this);
                 }
                 passed(ServerStage.HOME_STEPS);
-                places.forEach(window -> window.done(enteredNanos, waitingNanos));
+                places.doneInAll(waitingNanos);
                 home.log.done(current.change.version());
                 WriteResult saved = current.result(existed);
                 finish(
@@ -606,16 +591,9 @@ final class ItemWrite implements GroundCaller.Sender {
         }
     }
 
-    private void leaveWindows() {
-        if (!left) {
-            left = true;
-            places.forEach(Window::leave);
-        }
-    }
-
     void tick(long nowNanos) {
-        if (pending != null && request != null && nowNanos - enteredNanos > Window.PLACE_NANOS) {
-            leaveWindows();
+        if (pending != null) {
+            places.leaveIfLate(nowNanos);
         }
         if (inspection != null
                 && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
@@ -631,9 +609,7 @@ final class ItemWrite implements GroundCaller.Sender {
     }
 
     private void answer(WriteResult result) {
-        leaveWindows();
         places.clear();
-        left = false;
         home.receipts.release(reserved);
         reserved = Growth.NONE;
         Request answered = request;
@@ -653,6 +629,34 @@ final class ItemWrite implements GroundCaller.Sender {
     private void answerQueued(WriteResult result) {
         while (queued != null && !queued.isEmpty()) {
             queued.remove().reply().accept(result);
+        }
+    }
+
+    private final class Waiting implements Places.Applicant {
+        private final int earlier = handedBack;
+        private final @Nullable Key to;
+        private final @Nullable Key from;
+
+        Waiting(@Nullable Key to, @Nullable Key from) {
+            this.to = to;
+            this.from = from;
+        }
+
+        @Override
+        public List<Window> windows() {
+            return windowsOf(to, from);
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return handedBack == earlier && home.isCurrent();
+        }
+
+        @Override
+        public void decided(@Nullable Failure refusal) {
+            if (handedBack == earlier) {
+                goOn(refusal, () -> inspect(row.cell()));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +18,7 @@ class WindowTest {
     private static final long TIME_NANOS = 3700 * MS;
     private static final Failure OVERLOADED = Wire.failure(Failure.Code.OVERLOADED, "");
 
-    private record Logged(long offeredNanos, long loggedNanos) {}
+    private record Logged(long offeredNanos, long loggedNanos, Places places) {}
 
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Logged> queue = new ArrayDeque<>();
@@ -208,8 +209,7 @@ class WindowTest {
             for (int i = 0; i < capacity && !queue.isEmpty() && now - queue.element().loggedNanos >= delayNanos; i++) {
                 longestNanos = Math.max(longestNanos, now - queue.element().offeredNanos);
                 window.finished(1, now);
-                window.done(queue.remove().loggedNanos, now);
-                window.leave();
+                queue.remove().places.doneInAll(now);
                 finished++;
             }
             while (!tasks.isEmpty()) {
@@ -225,18 +225,18 @@ class WindowTest {
         long offeredNanos = now;
         if (window.isStuck()) {
             refused++;
-        } else if (window.tryEnter()) {
-            queue.add(new Logged(now, now));
         } else {
-            window.await(now + TIME_NANOS, verdict -> {
-                if (verdict == null) {
-                    queue.add(new Logged(offeredNanos, now));
-                } else if (verdict.equals(OVERLOADED)) {
-                    refused++;
-                } else {
-                    handedBack++;
-                }
-            });
+            Places places = new Places(() -> now);
+            new Asking(List.of(window), () -> true, verdict -> {
+                        if (verdict == null) {
+                            queue.add(new Logged(offeredNanos, now, places));
+                        } else if (verdict.equals(OVERLOADED)) {
+                            refused++;
+                        } else {
+                            handedBack++;
+                        }
+                    })
+                    .ask(places, now + TIME_NANOS);
         }
     }
 }
