@@ -41,7 +41,7 @@ The first two scenarios that we wrote passed on the old code. One slowed a disk,
 
 ## Cost
 
-A write that finds room costs what it did, and one small object. A line is a heap, and is looked through once a tick. COSTS
+A write that finds room costs what it did, and one small object. A line is a heap, and is looked through once a tick.
 
 ## Test
 
