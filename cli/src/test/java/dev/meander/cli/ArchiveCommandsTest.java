@@ -182,6 +182,22 @@ class ArchiveCommandsTest {
     }
 
     @Test
+    void underAnotherNameTheyGetTheirIndexesToo() {
+        Path backup = dir.resolve("indexed");
+        to.put("lockers", "a", 1, 2, new byte[0]);
+        to.createIndex("lockers", "user");
+        try {
+            on(target.dir(), "backup", backup).ok();
+            on(target.dir(), "restore", backup, "--layer=lockers", "--into=lockers-old", "--only-missing")
+                    .ok();
+
+            assertThat(to.indexes("lockers-old")).hasSize(1);
+        } finally {
+            List.of("lockers", "lockers-old").forEach(layer -> to.dropIndex(layer, "user"));
+        }
+    }
+
+    @Test
     void aLayerOfAPlainBackupGoesIntoALiveCluster() {
         Path backup = dir.resolve("backup");
         on(source.dir(), "backup", backup).ok();

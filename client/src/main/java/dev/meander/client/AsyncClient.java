@@ -480,7 +480,7 @@ public final class AsyncClient implements AutoCloseable {
     /** For {@code meander promote} only: from now on every range refuses the mirror of this number, and takes everybody else's writes. */
     public CompletableFuture<Long> endMirror(long number) {
         BeginRestore.Builder step = BeginRestore.newBuilder().setNumber(number).setEnds(true);
-        return fence(step, Span.GROUND).thenCompose(ground -> fence(step, Span.HOMES));
+        return fence(step, new Span(Span.GROUND.start(), Span.HOMES.end()));
     }
 
     /** For {@code meander mirror} only: a drop by the mirror of this number, which had this cut in its source. It deletes nothing once another has taken over. */

@@ -17,7 +17,9 @@ import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.KeptVersions;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.StandbyRegion;
@@ -117,6 +119,40 @@ class PromotionScenarioTest {
                 .isEqualTo(grants.getId());
         assertThat(this.<Boolean>ask(client -> client.isProtected("bikes"))).isTrue();
         assertThat(ask(client -> client.indexes("bikes")).size()).isOne();
+    }
+
+    /** As an earlier mirror leaves it that was killed while it closed the homes. */
+    @Test
+    void noMirrorTakesOverAClusterOfWhichAPartHasTakenWrites() {
+        standby.cluster.await(
+                "several homes", 60, () -> standby.cluster.ranges(Span.HOMES).size() > 1);
+        long version = ask(client -> client.write(Write.put("bikes", "own", 1, 2, new byte[0])))
+                .version();
+        standby.cluster.network.setCensor(message -> message.hasBeginRestore()
+                ? message.toBuilder()
+                        .setBeginRestore(message.getBeginRestore().toBuilder().setKey(Wire.of(Key.FIRST_HOME)))
+                        .build()
+                : message);
+        var _ = standby.call(client -> client.closeHomes(version & ~1L, LayerNames.MIRROR));
+        standby.cluster.network.setCensor(message -> message);
+
+        CompletableFuture<Void> mirror = standby.startMirror();
+        source.world.runFor(3 * SECONDS);
+
+        assertThat(mirror.exceptionNow()).hasMessageContaining("must be empty");
+    }
+
+    @Test
+    void aMirrorThatCannotReadItsSourcesGrantsTakesNothingOver() {
+        long number = mirrorAndStop();
+        source.cluster.network.setCensor(message -> message.getControl().hasAccess()
+                ? message.toBuilder().setCall(Integer.MAX_VALUE).build()
+                : message);
+
+        var _ = standby.startMirror();
+        source.world.runFor(3 * SECONDS);
+
+        assertThat(number()).isEqualTo(number);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.meander.sim;
 
 import static dev.meander.sim.DropScenarios.call;
 import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import dev.meander.client.Lookup;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.IndexEntries;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
@@ -25,6 +27,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What keeps writes and drops out must outlive the ranges that a recovery founds anew. */
 class RecoveredGuardsScenarioTest {
@@ -124,6 +128,26 @@ class RecoveredGuardsScenarioTest {
         assertThat(call(stage, client -> client.dropLayer("bikes")).exceptionNow())
                 .hasMessageContaining("protected");
         assertThat(call(stage, client -> client.isProtected(lifted)).join()).isFalse();
+    }
+
+    /** Before version 6 no other home has a copy of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 90})
+    void aHomeWithABadBlockKeepsItsProtections(int secondsAgo) {
+        Stage stage = Stage.atVersion(5, 1, 3, Map.of());
+        stage.populate(20);
+        stage.world.runFor(90 * SECONDS);
+        call(stage, client -> client.setProtected("bikes", true)).join();
+        stage.world.runFor(secondsAgo * SECONDS + 200 * MILLIS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.subList(1, 3).forEach(Machine::wipe);
+        stage.cluster.machines.getFirst().drive.damage(Span.HOMES);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+
+        var _ = new Operator(stage.cluster).recover();
+
+        assertThat(call(stage, client -> client.isProtected("bikes")).join()).isTrue();
     }
 
     @Test

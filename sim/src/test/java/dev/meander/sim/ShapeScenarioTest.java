@@ -25,7 +25,9 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.wire.Message;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -113,6 +115,34 @@ class ShapeScenarioTest {
         new Operator(stage.cluster).recover();
         assertThat(found(stage)).containsExactly(1, 1, 1, 1, 1, 0, 0, 0);
         stage.finish();
+    }
+
+    @Test
+    void aRecoveryThatIsKilledAmidItsRebuildOfThePiecesGivesNoWrongAnswer() {
+        Stage stage = new Stage(1, 3, Map.of());
+        split(stage);
+        stage.save(WEST);
+        List<Integer> before = found(stage);
+        for (Machine lost : stage.cluster.machines.subList(1, 3)) {
+            lost.stop(true);
+            lost.wipe();
+            lost.start();
+        }
+        List<Message> steps = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            if (message.getRecovery().getScan().getShapes()) {
+                steps.add(message);
+            }
+            return message;
+        });
+        Operator.Run run = new Operator(stage.cluster).begin(true);
+        stage.runExactlyUntil("the old pieces to have gone", 120, () -> !steps.isEmpty());
+        run.interrupt();
+        stage.world.runFor(SECONDS);
+        assertThat(stage.client.readNow(lookup(PLACES.getFirst())).error()).isNotNull();
+
+        new Operator(stage.cluster).recover();
+        assertThat(found(stage)).isEqualTo(before);
     }
 
     /** The last longitude of a square is moved: so that two edges cross, off the globe, or out of the stored cover. */

@@ -157,6 +157,11 @@ public final class Restore {
         if (isRenamed()) {
             try (MeanderClient client = connect.get()) {
                 buildIndexes(client, new Retry(client.readMap(ClusterMap::serverCount)), 0);
+            } catch (MeanderException e) {
+                if (e.code() != ErrorCode.UNAUTHORIZED) {
+                    throw e;
+                }
+                notes.accept("The layer's indexes are left out: " + e.getMessage());
             }
         }
         return present.sum();

@@ -7,10 +7,11 @@
  * history that would break it.
  *
  * <ol>
- *   <li><b>Every range refuses all writes but those of the latest number</b> ({@code RestoreFence}), and a process takes a new number before it
+ *   <li><b>Every range refuses all changes but those of the latest number</b> ({@code RestoreFence}), and a process takes a new number before it
  *       reads the cursor. Otherwise one that had stalled could put an old state over a newer one, for good.
  *   <li><b>A promotion first ends the saving of cursors,</b> which fixes the time that it prints, and then opens the ranges. The other way round,
- *       a page could count as applied whose drop was passed over.
+ *       a page could count as applied whose drop was passed over. In between it takes a number of its own in every home, which waits for
+ *       the drops that have begun. Otherwise one of those could reach a home that has opened, and delete its writes.
  *   <li><b>After a gap, the new copy goes over the old one, and the rows that it has not replaced are deleted last.</b> To drop everything first
  *       would leave no standby for the length of a copy. Those rows are told by the standby's own versions: a process's number is above all rows
  *       that it finds, and below all that it writes ({@code Mirror.takeOver}). They must wait until the changes since the snapshot have come,

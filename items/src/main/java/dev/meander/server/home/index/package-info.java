@@ -25,7 +25,7 @@
  *   <li><b>A removal leaves a note even where it finds no entry.</b> A build may have read A just before the change to B, and its put
  *       must not come after the removal.
  *   <li><b>Entries ignore floors.</b> A build puts them under versions of any age. A put that outlasts the note of rule 4 leaves a stale
- *       entry, which is harmless.
+ *       entry, which is harmless. The ground takes none of an index that it knows to be erased, or that would stay for good.
  *   <li><b>A home builds only after it has logged the index</b> ({@code IndexBuild}). It lists its items, and enters each as it is at
  *       its latest version. Any later change of that item is logged after the index, and so has a guard: it either keeps the value
  *       and the entry, or writes its own. If the version is no longer on the ground, the home reads the item's row again.
