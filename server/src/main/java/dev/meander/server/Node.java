@@ -114,6 +114,7 @@ public final class Node {
 
     private final ScanService scans;
     private final HistoryService feeds;
+    private final StepService steps;
     private final WriteService writes;
     private final InsertService inserts;
     private final LocateService locator;
@@ -166,7 +167,7 @@ public final class Node {
         this.gate = newGate(loop);
         this.reads = queries.serviceOn(loop, gate, replicas.loadEstimator::busy);
         this.scans = new ScanService(shared, replicas);
-        StepService steps = new StepService(shared, replicas);
+        this.steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
         this.writes = new WriteService(shared, replicas, steps, homeReads);
         this.inserts = new InsertService(shared, replicas, writes);
@@ -309,6 +310,7 @@ public final class Node {
         }
         queries.tick();
         replicas.tick();
+        steps.tick(loop.nanos());
         writes.tick(loop.nanos());
         drops.tick(loop.nanos());
         barriers.tick();

@@ -18,6 +18,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
+import dev.meander.server.transport.FullnessReports;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskProgress;
@@ -66,8 +67,10 @@ public final class StepService {
     /** By the causal clock, or 0. */
     private long allWritableNanos;
 
-    /** For one range. Once all together have too many notes, only those that have few may get more. */
-    private long mostNoteBytes = Long.MAX_VALUE;
+    /** For one range. Once all together have too many notes, only those that have few may get more. Otherwise 0. */
+    private long mostNoteBytes;
+
+    private long notesCountedNanos = Long.MIN_VALUE / 2;
 
     /** Of the items in results that wait for their entries to be complete. */
     private long forwardedBytes;
@@ -202,17 +205,34 @@ public final class StepService {
         long now = services.loop().nanos();
         if (now - surveyedNanos > SURVEY_NANOS) {
             surveyedNanos = now;
-            Collection<Replica> ground = replicas.overlapping(Span.GROUND);
-            long room = services.settings().noteBytes();
-            boolean full = ground.stream()
-                            .mapToLong(replica -> replicas.postRestartRetention.chargedBytes(replica.changingState()))
-                            .sum()
-                    > room;
-            mostNoteBytes = full ? room / 4 / ground.size() : Long.MAX_VALUE;
-            allWritableNanos = !full && ground.stream().allMatch(Replica::seemsWritable)
+            allWritableNanos = mostNoteBytes == 0
+                            && replicas.overlapping(Span.GROUND).stream().allMatch(Replica::seemsWritable)
                     ? services.calls().causalClock().now()
                     : 0;
         }
+    }
+
+    /** Also on a server that leads nothing, since its leaders must hear when it has too many notes. */
+    public void tick(long nowNanos) {
+        if (nowNanos - notesCountedNanos >= SURVEY_NANOS) {
+            notesCountedNanos = nowNanos;
+            Collection<Replica> ground = replicas.overlapping(Span.GROUND);
+            long room = services.settings().noteBytes();
+            boolean full = ground.stream().mapToLong(this::noteBytes).sum() > room;
+            mostNoteBytes = full ? Math.max(1, room / 4 / ground.size()) : 0;
+            replicas.fullness().setMostNoteBytes(mostNoteBytes);
+        }
+    }
+
+    private long noteBytes(Replica replica) {
+        return replicas.postRestartRetention.chargedBytes(replica.changingState());
+    }
+
+    private boolean hasTooManyNotes(Replica replica) {
+        long most = FullnessReports.leastLimit(
+                mostNoteBytes,
+                replicas.fullness().fullestOf(replica.descriptor()).getMostNoteBytes());
+        return most != 0 && noteBytes(replica) > most;
     }
 
     private void addRoute(Key key, Set<RangeHint> hints) {
@@ -324,10 +344,7 @@ public final class StepService {
 
         private void answer(StepAnswer results, List<StepCall> to) {
             Replica here = requireNonNull(replica);
-            survey();
-            boolean notesFull = mostNoteBytes != Long.MAX_VALUE
-                    && replicas.postRestartRetention.chargedBytes(here.changingState()) > mostNoteBytes;
-            results.withState(notesFull, (int) (restNanos / 1000))
+            results.withState(hasTooManyNotes(here), (int) (restNanos / 1000))
                     .divide(
                             to,
                             call -> call.steps().size(),

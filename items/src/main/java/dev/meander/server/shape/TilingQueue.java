@@ -36,11 +36,15 @@ public final class TilingQueue {
             .weigher((ByteString outline, Tiling tiling) -> outline.size() + tiling.bytes())
             .build();
 
+    /** For the rows that its callers have fetched, from before they are tiled until they are spread. */
+    public final OldRowRoom oldRows;
+
     private final Loop loop;
     private final Lane small = new Lane();
     private final Lane large = new Lane();
 
-    public TilingQueue(Loop loop) {
+    public TilingQueue(Loop loop, long oldRowBytes) {
+        this.oldRows = new OldRowRoom(oldRowBytes);
         this.loop = loop;
     }
 

@@ -36,9 +36,19 @@ public record Heap(long bytes) {
         return bytes / 32;
     }
 
+    /** The receipts of request keys that the homes led here load, when the server has come to hold more than its share. */
+    public long keyReceiptsOfLeaders() {
+        return bytes / 4;
+    }
+
     /** Items that patches take from one range to another: those in the homes' hands, and as much in the ground's. */
     public long forwardedItems() {
         return share(64 << 20, 32);
+    }
+
+    /** The old rows of shapes whose changes are being spread. Their tilings take several times as much. */
+    public long oldShapeRows() {
+        return share(32 << 20, 64);
     }
 
     /** Entries that the leaders here have proposed, until they are complete. */

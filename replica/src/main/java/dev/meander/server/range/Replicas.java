@@ -42,6 +42,7 @@ import dev.meander.server.range.store.SavedState;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
+import dev.meander.server.transport.FullnessReports;
 import dev.meander.server.transport.Peers;
 import dev.meander.storage.BlockGuide;
 import dev.meander.storage.Disk;
@@ -626,6 +627,10 @@ public final class Replicas {
                     ? null
                     : services.nameOf(services.node()) + " is out of touch with " + namesOf(silent);
         }
+    }
+
+    public FullnessReports fullness() {
+        return peers.fullness;
     }
 
     private final class PeersHost implements Peers.Host {

@@ -57,6 +57,8 @@ public final class Peers {
         void sign(PeerBatch.Builder batch, boolean hasVote);
     }
 
+    public final FullnessReports fullness = new FullnessReports(this::keepsUp);
+
     private final Host host;
     private final Services services;
     private final TickIntervals intervals;
@@ -118,6 +120,7 @@ public final class Peers {
         }
         services.tokens().hear(peer.node, WitnessTokens.token(batch.getBoot(), batch.getStartsMet()), nowNanos);
         peer.heard(batch, echoNanos, nowNanos, ticks);
+        fullness.heard(batch);
     }
 
     /** Until a peer knows the new one, this server can confirm none of its leases. */
@@ -297,6 +300,11 @@ public final class Peers {
                         && isInTouch(peer));
     }
 
+    private boolean keepsUp(long node) {
+        Peer peer = peers.get(node);
+        return peer != null && isInTouch(peer) && !peer.full && !peer.logHangs;
+    }
+
     private boolean isInTouch(Peer peer) {
         return ticks - peer.heardTick < intervals.election() + peer.lateTicks(ticks);
     }
@@ -453,6 +461,7 @@ public final class Peers {
                     .setDelayMicros((int) (starvation.delayNanos() / 1000))
                     .setStraggling(starvation.isStraggling());
             peer.sign(batch, services.loop().nanos());
+            fullness.sign(batch);
             host.sign(batch, hasVote);
             services.counters().count(PEER_BATCHES);
             services.calls()

@@ -43,13 +43,26 @@ public final class WriteBudget {
         receiptBytes = byLayer.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** False if there is no room for so many more. The last eighth is only for layers that together have a 256th at most. */
-    public boolean reserveReceipts(String layer, Set<String> sharing, long more) {
+    /** Of the room for those. */
+    public double receiptShare() {
+        return (double) receiptBytes / maxReceiptBytes;
+    }
+
+    public boolean hasTooManyPending() {
+        return pendingBytes >= maxPendingBytes;
+    }
+
+    /**
+     * False if there is no room for so many more, here or where the home's {@code fullest} other replica has that share taken. The last
+     * eighth is only for layers that together have a 256th at most.
+     */
+    public boolean reserveReceipts(String layer, Set<String> sharing, long more, double fullest) {
         long held = sharing.stream()
                 .mapToLong(each -> receiptBytesByLayer.getOrDefault(each, 0L))
                 .sum();
         boolean hasLittle = held + more <= maxReceiptBytes / 256;
-        if (receiptBytes + reservedReceiptBytes + more > (hasLittle ? maxReceiptBytes : maxReceiptBytes / 8 * 7)) {
+        long taken = Math.max(receiptBytes, (long) (fullest * maxReceiptBytes));
+        if (taken + reservedReceiptBytes + more > (hasLittle ? maxReceiptBytes : maxReceiptBytes / 8 * 7)) {
             return false;
         }
         reservedReceiptBytes += more;
@@ -64,10 +77,7 @@ public final class WriteBudget {
     }
 
     public boolean isFull() {
-        return writes >= maxWrites
-                || bytes >= maxBytes
-                || requestBytes >= 2 * maxBytes
-                || pendingBytes >= maxPendingBytes;
+        return writes >= maxWrites || bytes >= maxBytes || requestBytes >= 2 * maxBytes || hasTooManyPending();
     }
 
     /** Whether no more writes are to wait for this window. */

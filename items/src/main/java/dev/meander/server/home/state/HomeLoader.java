@@ -11,6 +11,8 @@ import java.util.function.BiConsumer;
 
 /** Makes a home's table of all its stored rows. It reuses its arrays, since a start reads millions. */
 final class HomeLoader implements RangeState.Loader {
+    private final Span span;
+    private final boolean holdsKeys;
     private final HomeTable table;
     private final long expectedRows;
     private final long expired;
@@ -22,8 +24,15 @@ final class HomeLoader implements RangeState.Loader {
 
     private boolean sized;
 
-    /** Leaves out the receipts up to version {@code expired}. */
-    HomeLoader(Span span, long expectedRows, long expired, BiConsumer<HomeTable, List<KeySegment>> owner) {
+    /** Leaves out the receipts up to version {@code expired}. Unless it {@code holdsKeys}, it only lists the receipts of request keys. */
+    HomeLoader(
+            Span span,
+            long expectedRows,
+            long expired,
+            boolean holdsKeys,
+            BiConsumer<HomeTable, List<KeySegment>> owner) {
+        this.span = span;
+        this.holdsKeys = holdsKeys;
         this.table = new HomeTable(span.start().cell(), span.end().cell());
         this.expectedRows = expectedRows;
         this.expired = expired;
@@ -32,7 +41,7 @@ final class HomeLoader implements RangeState.Loader {
 
     @Override
     public void row(Key key, byte[] name, byte[] value) {
-        put(key, name, ByteBuffer.wrap(value));
+        put(key, name, value);
     }
 
     @Override
@@ -42,7 +51,7 @@ final class HomeLoader implements RangeState.Loader {
         if (isItem(name) && HomeRow.isPlain(bytes, valueAt, end, expired)) {
             sizedTable().add(cell, name, HomeRow.cell(bytes, valueAt), HomeRow.version(bytes, valueAt));
         } else {
-            put(new Key(cell, hash), name, ByteBuffer.wrap(Arrays.copyOfRange(bytes, valueAt, end)));
+            put(new Key(cell, hash), name, Arrays.copyOfRange(bytes, valueAt, end));
         }
     }
 
@@ -51,11 +60,16 @@ final class HomeLoader implements RangeState.Loader {
         owner.accept(table, segments);
     }
 
-    private void put(Key key, byte[] name, ByteBuffer value) {
+    private void put(Key key, byte[] name, byte[] value) {
         if (isItem(name)) {
-            sizedTable().put(key.cell(), name, HomeRow.decode(value).asLoaded(expired));
+            sizedTable()
+                    .put(
+                            key.cell(),
+                            name,
+                            HomeRow.decode(ByteBuffer.wrap(value)).asLoaded(expired));
         } else if (KeySegment.isSegment(name)) {
-            segments.add(KeySegment.ofRow(key, name, value));
+            KeySegment segment = KeySegment.ofRow(key, name, value).within(span);
+            segments.add(holdsKeys ? segment : segment.unloaded());
         }
     }
 

@@ -11,8 +11,6 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RangeState;
-import dev.meander.storage.Disk;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -115,28 +113,6 @@ public final class HomeReads {
                 state.forgetCounts();
                 counts.giveUp();
             });
-        }
-    }
-
-    /** Begins to read the receipts of the home's request keys, unless it has them or has begun. */
-    public void loadKeys(Replica home) {
-        HomeState state = (HomeState) home.state();
-        KeyReceipts keys = state.keys();
-        if (keys.beginLoad()) {
-            List<KeySegment> stored = new ArrayList<>();
-            Disk.RowReader reader = (key, name, value) -> {
-                if (KeySegment.isSegment(name)) {
-                    stored.add(KeySegment.ofRow(key, name, ByteBuffer.wrap(value)));
-                }
-            };
-            Consumer<Disk.RowReader> install = _ -> {
-                keys.endLoad();
-                // A load of the whole home may have come first, and a recovery after it.
-                if (state.equals(home.state()) && !keys.isLoaded()) {
-                    keys.install(stored);
-                }
-            };
-            replicas.persistence().readSaved(home, Span.of(home.span().start()), reader, install, keys::endLoad);
         }
     }
 

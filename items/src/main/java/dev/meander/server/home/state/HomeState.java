@@ -899,10 +899,42 @@ public final class HomeState implements RangeState {
 
     @Override
     public Loader loader() {
-        return new HomeLoader(span, items, Math.min(forgotten, rows.clean()), (table, segments) -> {
+        return loader(true);
+    }
+
+    @Override
+    public Loader budgetedLoader() {
+        return loader(false);
+    }
+
+    private Loader loader(boolean holdsKeys) {
+        return new HomeLoader(span, items, Math.min(forgotten, rows.clean()), holdsKeys, (table, segments) -> {
             rows.setWhole(table);
-            keys.install(segments);
+            keys.list(segments);
         });
+    }
+
+    @Override
+    public long extraBytes() {
+        return keys.bytes();
+    }
+
+    @Override
+    public long memoryBesideRows() {
+        return keys.memoryBytes();
+    }
+
+    @Override
+    public @Nullable List<Key> halvingOfExtra() {
+        return !keys.isLoaded()
+                ? null
+                : quantiles(2).stream().filter(keys::areDividedBy).toList();
+    }
+
+    /** The load of its rows comes first, and lists its receipts. */
+    @Override
+    public boolean prepareSplit(Reads reads) {
+        return !resident() || keys.prepareSplit(reads);
     }
 
     /** Rows that are not on the disk yet stay, so no read ever waits for a checkpoint. */

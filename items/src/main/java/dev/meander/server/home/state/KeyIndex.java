@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a {@link KeyReceipt} by its item and key. Only a leader has one. It is a hash table that is probed linearly, and whose places
- * hold 32 bits of the digest and the receipt's address. Those of expired receipts stay until it is next resized.
+ * hold 32 bits of the digest and the ordinal of the receipt's segment, which only a repeat has to search. Those of expired receipts stay until it is next resized.
  */
 final class KeyIndex {
     private static final double FULL_LOAD = 0.8;
     private static final double FRESH_LOAD = 0.5;
     private static final int LEAST_PLACES = 16;
 
-    /** The home's own list, in the order of their addresses. */
+    /** The home's own list, in the order of their ordinals. */
     private final List<KeySegment> segments;
 
-    /** Addresses count from just below this, so that no place in use is 0. */
+    /** Ordinals count from here, so that no place in use is 0. */
     private final long base;
 
     private final Map<Long, Long> renumbered = new HashMap<>();
@@ -29,14 +29,20 @@ final class KeyIndex {
     /** Of at least one segment. */
     KeyIndex(List<KeySegment> segments) {
         this.segments = segments;
-        this.base = segments.getFirst().address - 1;
-        this.places = placesFor(segments.stream().mapToLong(KeySegment::size).sum() / KeyReceipt.FIXED_BYTES);
+        this.base = segments.getFirst().ordinal - 1;
+        this.places = placesFor(count(segments));
         segments.forEach(segment -> segment.forEach(at -> add(segment, at)));
     }
 
+    private static long count(List<KeySegment> segments) {
+        long[] count = {0};
+        segments.forEach(segment -> segment.forEach(_ -> count[0]++));
+        return count[0];
+    }
+
     /** If not, another must be made. */
-    boolean reaches(long address) {
-        return address - base <= 0xFFFFFFFFL;
+    boolean reaches(KeySegment segment) {
+        return segment.ordinal - base <= 0xFFFFFFFFL;
     }
 
     long memoryBytes() {
@@ -52,7 +58,7 @@ final class KeyIndex {
         if (++used > FULL_LOAD * places.length) {
             resize();
         }
-        enter((long) bytes.getInt(at + Long.BYTES) << Integer.SIZE | (segment.address + at - base));
+        enter((long) bytes.getInt(at + Long.BYTES) << Integer.SIZE | (segment.ordinal - base));
     }
 
     @Nullable
@@ -61,14 +67,23 @@ final class KeyIndex {
         int hash = wanted.getInt(Long.BYTES);
         for (int place = start(hash); places[place] != 0; place = next(place)) {
             if ((int) (places[place] >>> Integer.SIZE) == hash && isLive(places[place])) {
-                long address = addressOf(places[place]);
-                KeySegment segment = segmentAt(address);
-                int at = (int) (address - segment.address);
-                ByteBuffer bytes = segment.bytes();
-                if (bytes.getLong(at) == wanted.getLong(0)
-                        && bytes.getLong(at + Long.BYTES) == wanted.getLong(Long.BYTES)) {
-                    return latest(KeyReceipt.read(bytes, at));
+                KeyReceipt found =
+                        findIn(segments.get((int) (ordinalOf(places[place]) - segments.getFirst().ordinal)), wanted);
+                if (found != null) {
+                    return latest(found);
                 }
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable KeyReceipt findIn(KeySegment segment, ByteBuffer digest) {
+        ByteBuffer bytes = segment.bytes();
+        for (int at = 0; at < segment.size(); at += KeyReceipt.sizeAt(bytes, at)) {
+            if (bytes.getLong(at) == digest.getLong(0)
+                    && bytes.getLong(at + Long.BYTES) == digest.getLong(Long.BYTES)
+                    && !KeyReceipt.isRenumbering(bytes, at)) {
+                return KeyReceipt.read(bytes, at);
             }
         }
         return null;
@@ -77,20 +92,6 @@ final class KeyIndex {
     private KeyReceipt latest(KeyReceipt receipt) {
         Long later = renumbered.get(receipt.version());
         return later == null ? receipt : latest(receipt.withVersion(later));
-    }
-
-    /** The last that begins at or before it. */
-    private KeySegment segmentAt(long address) {
-        int low = 0;
-        for (int high = segments.size() - 1; low < high; ) {
-            int middle = (low + high + 1) >>> 1;
-            if (segments.get(middle).address <= address) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return segments.get(low);
     }
 
     private void resize() {
@@ -108,10 +109,10 @@ final class KeyIndex {
     }
 
     private boolean isLive(long entry) {
-        return entry != 0 && addressOf(entry) >= segments.getFirst().address;
+        return entry != 0 && ordinalOf(entry) >= segments.getFirst().ordinal;
     }
 
-    private long addressOf(long entry) {
+    private long ordinalOf(long entry) {
         return base + (entry & 0xFFFFFFFFL);
     }
 

@@ -1,32 +1,43 @@
 package dev.meander.server.home.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.KeyPeriods;
 import dev.meander.wire.RangeMeta;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of one home's request keys. Applying a write only appends its receipt, so it commits with the write, and a follower
- * needs no index. They are stored as {@link KeySegment}s among the home's rows, and so go with every copy of it. All stay in memory.
+ * needs no index. They are stored as {@link KeySegment}s among the home's rows, and so go with every copy of it. {@link KeyResidency} says
+ * whether they are in memory too.
  *
  * <p>Time is counted in <em>periods</em>. The leader logs the next when it has seen the present one last for {@link #PERIOD_NANOS}, so
  * no clock, outage or change of leader makes a receipt expire early.
  *
- * <p>Invariant: once it {@link #isLoaded}, it has every receipt that has not expired, unless it {@link #isInDoubt}.
+ * <p>Invariant: once it {@link #isListed}, it knows every stored segment, and so can delete them. While it {@link #isLoaded}, it has every
+ * receipt that has not expired, unless it {@link #isInDoubt}.
  */
 public final class KeyReceipts {
     public static final long PERIOD_NANOS = 10_000_000_000L;
 
     private static final int MAX_SEGMENT_BYTES = 64 << 10;
+
+    // A cut is judged by up to about so many receipts, and by no fewer than so many.
+    private static final int SAMPLE = 4096;
+    private static final int LEAST_SAMPLE = 64;
 
     private final KeyPeriods.Builder periods;
     private Span span;
@@ -38,11 +49,21 @@ public final class KeyReceipts {
     private @Nullable KeySegment open;
 
     private @Nullable KeyIndex index;
-    private boolean loaded;
-    private boolean loading;
+    private boolean listed;
+    private boolean reading;
 
-    /** Of the segments that are stored. */
+    /** A split is next in the log, and needs them in memory. */
+    private boolean pinned;
+
+    /** How many of the segments are not in memory. */
+    private int unloaded;
+
+    /** The number of the checkpoint that has the last segment that it stored. */
+    private long storedIn;
+
+    // Of the segments that are stored: what they take now, and when all are loaded.
     private long storedBytes;
+    private long wholeBytes;
 
     /** The period that this replica has last noticed, and when it first did. */
     private int noticed = -1;
@@ -52,43 +73,113 @@ public final class KeyReceipts {
     KeyReceipts(Span span, RangeMeta meta) {
         this.span = span;
         this.periods = meta.getKeys().toBuilder();
-        this.loaded = periods.getCount() == 0;
+        this.listed = periods.getCount() == 0;
     }
 
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
         return periods.getUsed() == 0 ? meta : meta.setKeys(periods);
     }
 
-    public boolean isLoaded() {
-        return loaded;
+    boolean isListed() {
+        return listed;
     }
 
-    /** False if they are loaded or being loaded. Otherwise {@link #endLoad} must follow. */
-    boolean beginLoad() {
-        boolean begins = !loaded && !loading;
-        loading |= begins;
+    public boolean isLoaded() {
+        return listed && unloaded == 0;
+    }
+
+    /** False if a read is under way. Otherwise {@link #endRead} must follow. */
+    boolean beginRead() {
+        boolean begins = !reading;
+        reading = true;
         return begins;
     }
 
-    void endLoad() {
-        loading = false;
+    void endRead() {
+        reading = false;
     }
 
-    /** Takes all segments that the disk has. Some may be in memory already, and those from before a split have others' receipts too. */
-    void install(List<KeySegment> stored) {
-        record Name(Key key, long number) {}
-        Set<Name> held =
-                segments.stream().map(each -> new Name(each.key, each.number)).collect(Collectors.toSet());
-        List<KeySegment> all = new ArrayList<>();
-        stored.stream()
-                .filter(each -> span.contains(each.key) && !held.contains(new Name(each.key, each.number)))
-                .forEach(each -> all.add(each.within(span, each.key)));
-        all.sort(Comparator.<KeySegment>comparingInt(each -> each.period).thenComparingLong(each -> each.number));
+    /** Takes all segments that the disk has, loaded or not, and each {@link KeySegment#within} the home. It may know some already. */
+    void list(List<KeySegment> stored) {
+        Set<KeySegment.Name> known = segments.stream().map(KeySegment::name).collect(Collectors.toSet());
+        List<KeySegment> all = stored.stream()
+                .filter(each -> span.contains(each.key) && !known.contains(each.name()))
+                // All that is left to do with an expired one is to delete it.
+                .map(each -> each.period < periods.getForgotten()
+                        ? new KeySegment(each.key, each.period, each.number)
+                        : each)
+                .sorted(Comparator.<KeySegment>comparingInt(each -> each.period).thenComparingLong(each -> each.number))
+                .toList();
         if (!all.isEmpty()) {
-            all.addAll(segments);
-            replaceSegments(all);
+            segments.addAll(0, all);
+            recount();
         }
-        loaded = true;
+        listed = true;
+    }
+
+    /** Once it is listed: begins to read the segments that are not in memory, unless a read is under way. */
+    void load(RangeState.Reads reads) {
+        if (unloaded == 0 || !beginRead()) {
+            return;
+        }
+        List<KeySegment> absent =
+                segments.stream().filter(each -> !each.isLoaded()).toList();
+        Set<KeySegment.Name> wanted = absent.stream().map(KeySegment::name).collect(Collectors.toSet());
+        Map<KeySegment.Name, KeySegment> found = new HashMap<>();
+        Span own = span;
+        RangeState.Loader loader = new RangeState.Loader() {
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {
+                KeySegment segment = KeySegment.isSegment(name) ? KeySegment.ofRow(key, name, value) : null;
+                if (segment != null && wanted.contains(segment.name())) {
+                    found.put(segment.name(), segment.within(own));
+                }
+            }
+
+            @Override
+            public void install() {
+                segments.replaceAll(each -> each.isLoaded() ? each : found.getOrDefault(each.name(), each));
+                recount();
+            }
+        };
+        List<Span> keys = absent.stream()
+                .map(each -> each.key)
+                .sorted()
+                .distinct()
+                .map(Span::of)
+                .toList();
+        reads.read(keys, wholeBytes - storedBytes, storedIn, loader, () -> {
+            endRead();
+            reads.wake();
+        });
+    }
+
+    /** Leaves the stored segments on the disk alone, and those that follow them too. */
+    void unload() {
+        if (!pinned && !reading && storedBytes > (long) KeySegment.OVERHEAD_BYTES * segments.size()) {
+            segments.replaceAll(each -> each.equals(open) ? each : each.unloaded());
+            recount();
+        }
+    }
+
+    /** Once it is listed: whether they are loaded. They soon will be, and stay so until {@link #splitOff}. */
+    boolean prepareSplit(RangeState.Reads reads) {
+        pinned = true;
+        load(reads);
+        return isLoaded();
+    }
+
+    /** Of loaded receipts: whether at least a quarter lie on each side of this key. Those of one busy item never do. */
+    boolean areDividedBy(Key cut) {
+        long stride = Math.max(1, wholeBytes / KeyReceipt.FIXED_BYTES / SAMPLE);
+        int[] sides = new int[2];
+        for (KeySegment segment : segments) {
+            long mostBytes = Math.ceilDiv(segment.size(), stride);
+            for (int at = 0; at < mostBytes; at += KeyReceipt.sizeAt(segment.bytes(), at)) {
+                sides[Key.home(segment.leastHashAt(at)).isBefore(cut) ? 0 : 1]++;
+            }
+        }
+        return sides[0] + sides[1] >= LEAST_SAMPLE && 4 * Math.min(sides[0], sides[1]) >= sides[0] + sides[1];
     }
 
     /** Whether a key without a receipt may have had one, which a recovery has lost. */
@@ -98,6 +189,7 @@ public final class KeyReceipts {
 
     /** For the leader, once they are loaded. */
     public @Nullable KeyReceipt find(ByteString digest) {
+        checkState(isLoaded(), "the receipts are not in memory");
         if (index == null && !segments.isEmpty()) {
             index = new KeyIndex(segments);
         }
@@ -129,9 +221,7 @@ public final class KeyReceipts {
         }
         if (open == null) {
             open = new KeySegment(span.start(), periods.getPeriod(), periods.getCount());
-            open.address = segments.isEmpty()
-                    ? 0
-                    : segments.getLast().address + segments.getLast().size();
+            open.ordinal = segments.isEmpty() ? 0 : segments.getLast().ordinal + 1;
             segments.add(open);
         }
         periods.setCount(periods.getCount() + 1).setUsed(periods.getPeriod() + 1);
@@ -140,7 +230,7 @@ public final class KeyReceipts {
 
     private void indexLast(int size) {
         KeySegment last = segments.getLast();
-        if (index != null && index.reaches(last.address + last.size())) {
+        if (index != null && index.reaches(last)) {
             index.add(last, last.size() - size);
         } else {
             index = null;
@@ -151,9 +241,19 @@ public final class KeyReceipts {
     void save(Changes changes) {
         if (open != null) {
             open.store(changes);
-            storedBytes += open.memoryBytes();
             open = null;
+            storedIn = changes.number();
+            if (unloaded > 0 && !reading) {
+                segments.add(segments.removeLast().unloaded());
+            }
+            count(segments.getLast(), 1);
         }
+    }
+
+    private void count(KeySegment stored, int sign) {
+        storedBytes += (long) sign * stored.memoryBytes();
+        wholeBytes += (long) sign * stored.wholeBytes();
+        unloaded += stored.isLoaded() ? 0 : sign;
     }
 
     private boolean holdsAny() {
@@ -193,7 +293,7 @@ public final class KeyReceipts {
         List<KeySegment> gone = segments.subList(0, count);
         for (KeySegment segment : gone) {
             segment.delete(changes);
-            storedBytes -= segment.memoryBytes();
+            count(segment, -1);
         }
         gone.clear();
         index = segments.isEmpty() ? null : index;
@@ -206,32 +306,49 @@ public final class KeyReceipts {
         periods.setUsed(periods.getPeriod() + 1).setDoubted(periods.getPeriod() + 1);
     }
 
-    /** Of loaded receipts: gives the other part of a split its share. This one's rows stay as they are. */
+    /** Of loaded receipts: gives the other part of a split its share. This one's rows stay as they are. No receipt is held twice. */
     void splitOff(KeyReceipts right, Changes changes) {
+        checkState(isLoaded(), "a split needs the receipts in memory");
         save(changes);
+        pinned = false;
         span = new Span(span.start(), right.span.start());
-        List<KeySegment> moved = segments.stream()
-                .map(each -> each.within(right.span, right.span.start()))
-                .filter(each -> each.size() > 0)
-                .toList();
-        moved.forEach(each -> each.store(changes));
-        right.replaceSegments(moved);
-        right.loaded = true;
-        replaceSegments(
-                segments.stream().map(each -> each.within(span, each.key)).toList());
+        segments.replaceAll(each -> {
+            KeySegment moved = each.within(right.span, right.span.start());
+            if (moved.size() > 0) {
+                moved.lend(changes);
+                right.segments.add(moved);
+            }
+            return each.within(span);
+        });
+        recount();
+        right.recount();
+        right.listed = true;
+        right.storedIn = changes.number();
     }
 
-    private void replaceSegments(List<KeySegment> all) {
-        segments.clear();
-        segments.addAll(all);
+    private void recount() {
         index = null;
         storedBytes = 0;
-        long address = 0;
-        for (KeySegment segment : all) {
-            segment.address = address;
-            address += segment.size();
-            storedBytes += segment.equals(open) ? 0 : segment.memoryBytes();
+        wholeBytes = 0;
+        unloaded = 0;
+        long ordinal = 0;
+        for (KeySegment segment : segments) {
+            segment.ordinal = ordinal++;
+            if (!segment.equals(open)) {
+                count(segment, 1);
+            }
         }
+    }
+
+    /** What the receipts take when they are loaded, once it is listed. */
+    long bytes() {
+        KeySegment growing = open;
+        return wholeBytes + (growing == null ? 0 : growing.memoryBytes());
+    }
+
+    /** What they count for against the server's room, whether or not they are in memory. */
+    public long chargedBytes() {
+        return memoryBytes() + wholeBytes - storedBytes;
     }
 
     /** The loop may ask while another thread appends, and then gets an estimate. */

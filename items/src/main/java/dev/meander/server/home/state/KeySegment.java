@@ -1,19 +1,23 @@
 package dev.meander.server.home.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.storage.Changes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link KeyReceipt}s of one period that follow each other, and are stored as one row at their home's first key. Its name is a 0, which
- * begins no item's, the period, and the number of its first receipt. Where segments end differs between replicas.
+ * begins no item's, the period, and the number of its first receipt. Where segments end differs between replicas. One
+ * that is stored may be <em>unloaded</em>: memory then has only its name and its size.
  */
 public final class KeySegment {
     /** With the objects around it. */
-    private static final int OVERHEAD_BYTES = 128;
+    static final int OVERHEAD_BYTES = 128;
 
     private static final int NAME_BYTES = 1 + Integer.BYTES + Long.BYTES;
 
@@ -21,11 +25,13 @@ public final class KeySegment {
     final int period;
     final long number;
 
-    /** Its receipts end at the position. */
-    private ByteBuffer bytes;
+    /** Its receipts end at the position. Null while it is unloaded. */
+    private @Nullable ByteBuffer bytes;
 
-    /** Where it begins, among all segments of its home laid end to end. */
-    long address;
+    private int unloadedSize;
+
+    /** One more than that of the segment before it. */
+    long ordinal;
 
     KeySegment(Key key, int period, long number) {
         this(key, period, number, ByteBuffer.allocate(0));
@@ -43,50 +49,85 @@ public final class KeySegment {
         return rowName[0] == 0;
     }
 
-    static KeySegment ofRow(Key key, byte[] name, ByteBuffer value) {
+    /** Keeps the value's array. */
+    static KeySegment ofRow(Key key, byte[] name, byte[] value) {
         ByteBuffer parts = ByteBuffer.wrap(name, 1, NAME_BYTES - 1);
         return new KeySegment(
-                key,
-                parts.getInt(),
-                parts.getLong(),
-                ByteBuffer.allocate(value.remaining()).put(value));
+                key, parts.getInt(), parts.getLong(), ByteBuffer.wrap(value).position(value.length));
+    }
+
+    /** Which row of its home it is. */
+    record Name(Key key, long number) {}
+
+    Name name() {
+        return new Name(key, number);
+    }
+
+    boolean isLoaded() {
+        return bytes != null;
     }
 
     ByteBuffer bytes() {
-        return bytes;
+        return requireNonNull(bytes, "the receipts are not in memory");
     }
 
     int size() {
-        return bytes.position();
+        return bytes == null ? unloadedSize : bytes.position();
     }
 
     int memoryBytes() {
-        return OVERHEAD_BYTES + bytes.capacity();
+        ByteBuffer held = bytes;
+        return OVERHEAD_BYTES + (held == null ? 0 : held.capacity());
+    }
+
+    /** Once it is loaded and stored. */
+    int wholeBytes() {
+        return OVERHEAD_BYTES + size();
+    }
+
+    /** The same stored row. One without receipts needs no load. */
+    KeySegment unloaded() {
+        KeySegment stored = new KeySegment(key, period, number);
+        stored.ordinal = ordinal;
+        stored.unloadedSize = size();
+        stored.bytes = size() == 0 ? stored.bytes : null;
+        return stored;
     }
 
     /** To append so many bytes to. */
     ByteBuffer room(int more) {
-        if (bytes.remaining() < more) {
+        if (bytes().remaining() < more) {
             resize(2 * size() + more);
         }
-        return bytes;
+        return bytes();
     }
 
     void forEach(IntConsumer offset) {
-        for (int at = 0; at < size(); at += KeyReceipt.sizeAt(bytes, at)) {
+        for (int at = 0; at < size(); at += KeyReceipt.sizeAt(bytes(), at)) {
             offset.accept(at);
         }
     }
 
-    /** With only the receipts that a home of this span needs. It is stored at that key. */
+    /** No item of this receipt has a lower hash. */
+    long leastHashAt(int at) {
+        return (long) bytes().getInt(at) << Integer.SIZE;
+    }
+
+    /** The same stored row, with only the receipts that a home of this span needs. */
+    KeySegment within(Span span) {
+        return within(span, key);
+    }
+
+    /** Likewise, for a row that is to be stored at that key. */
     KeySegment within(Span span, Key storedAt) {
+        ByteBuffer all = bytes();
         ByteBuffer kept = ByteBuffer.allocate(size());
         forEach(at -> {
-            long leastHash = (long) bytes.getInt(at) << Integer.SIZE;
-            if (KeyReceipt.isRenumbering(bytes, at)
+            long leastHash = leastHashAt(at);
+            if (KeyReceipt.isRenumbering(all, at)
                     || (Key.home(leastHash).isBefore(span.end())
                             && !Key.home(leastHash | 0xFFFFFFFFL).isBefore(span.start()))) {
-                kept.put(bytes.array(), at, KeyReceipt.sizeAt(bytes, at));
+                kept.put(all.array(), at, KeyReceipt.sizeAt(all, at));
             }
         });
         KeySegment part = new KeySegment(storedAt, period, number, kept);
@@ -97,20 +138,25 @@ public final class KeySegment {
     /** It grows no more after that. */
     void store(Changes changes) {
         resize(size());
-        changes.putRow(key, name(), bytes.array());
+        changes.putRow(key, rowName(), bytes().array());
+    }
+
+    /** Likewise without a copy, which only the loop can do. */
+    void lend(Changes changes) {
+        changes.lendRow(key, rowName(), bytes().array(), size());
     }
 
     void delete(Changes changes) {
-        changes.deleteRow(key, name());
+        changes.deleteRow(key, rowName());
     }
 
     private void resize(int capacity) {
-        if (capacity != bytes.capacity()) {
-            bytes = ByteBuffer.wrap(Arrays.copyOf(bytes.array(), capacity)).position(size());
+        if (capacity != bytes().capacity()) {
+            bytes = ByteBuffer.wrap(Arrays.copyOf(bytes().array(), capacity)).position(size());
         }
     }
 
-    private byte[] name() {
+    private byte[] rowName() {
         return ByteBuffer.allocate(NAME_BYTES)
                 .put((byte) 0)
                 .putInt(period)

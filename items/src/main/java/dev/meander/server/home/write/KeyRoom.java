@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Admits writes with request keys only while this server has memory for their receipts. The last eighth of it is for layers that have
+ * Admits writes with request keys only while every replica has memory for their receipts. The last eighth of it is for layers that have
  * used little, so that one caller cannot shut all others out.
  */
 final class KeyRoom {
@@ -37,9 +37,14 @@ final class KeyRoom {
         }
     }
 
-    /** False if there is no room. The layers of a grant count as one. */
-    boolean take(String layer, Set<String> granted, long more) {
-        if (bytes + more > maxBytes || (bytes + more > maxBytes / 8 * 7 && !hasUsedLittle(layer, granted))) {
+    double share() {
+        return (double) bytes / maxBytes;
+    }
+
+    /** False if there is no room, here or where the home's {@code fullest} other replica has that share taken. The layers of a grant count as one. */
+    boolean take(String layer, Set<String> granted, long more, double fullest) {
+        long after = Math.max(bytes, (long) (fullest * maxBytes)) + more;
+        if (after > maxBytes || (after > maxBytes / 8 * 7 && !hasUsedLittle(layer, granted))) {
             return false;
         }
         bytes += more;

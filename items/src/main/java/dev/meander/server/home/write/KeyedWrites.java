@@ -70,6 +70,9 @@ final class KeyedWrites {
     /** The last that it has proposed. */
     private int proposedPeriod;
 
+    /** See {@link KeyRoom#take}. */
+    double fullestShare;
+
     KeyedWrites(Services services, Supplier<HomeState> state, KeyRoom room) {
         this.services = services;
         this.state = state;
@@ -125,7 +128,7 @@ final class KeyedWrites {
     Failure reserve(String layer, Set<String> granted, Write write, HomeRow row) {
         return write.getKeyDigest().isEmpty()
                         || state.get().isRepeat(row, write.getClient(), write.getStamp())
-                        || room.take(layer, granted, KeyReceipt.bytesFor(write))
+                        || room.take(layer, granted, KeyReceipt.bytesFor(write), fullestShare)
                 ? null
                 : Overload.refuse(
                         services.counters(), WRITES_KEYS_FULL, "the server has no room for more request keys");

@@ -24,6 +24,9 @@ final class ReceiptRoom {
     private final Counters counters;
     private long reservedAhead;
 
+    /** See {@link WriteBudget#reserveReceipts}. */
+    double fullestShare;
+
     ReceiptRoom(ReceiptLedger ledger, WriteBudget budget, Counters counters) {
         this.ledger = ledger;
         this.budget = budget;
@@ -43,7 +46,7 @@ final class ReceiptRoom {
                         || layers.stream().mapToLong(ledger::aheadBytes).sum() + ahead > MAX_AHEAD_BYTES_OF_LAYER)) {
             return refusal("too many writes have stamps that are ahead of the servers' clock");
         }
-        if (growth.bulky() > 0 && !budget.reserveReceipts(layer, layers, growth.bulky())) {
+        if (growth.bulky() > 0 && !budget.reserveReceipts(layer, layers, growth.bulky(), fullestShare)) {
             return refusal("the server has no room for more receipts of items that many clients have lately written");
         }
         reservedAhead = ahead;

@@ -14,6 +14,7 @@ import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.link.Inspector;
+import dev.meander.server.shape.OldRowRoom;
 import dev.meander.server.shape.Spread;
 import dev.meander.server.shape.TilingQueue;
 import dev.meander.wire.Change;
@@ -160,14 +161,30 @@ final class ShapeWrites {
     void spread(ChangeRecord change, Runnable done) {
         if (change.isFresh() && !change.isPatch()) {
             spread(change, null, done);
-        } else {
-            showRow(
-                    change.name(),
-                    change.hasOrigin() ? change.origin() : change.cell(),
-                    true,
-                    isCurrent,
-                    row -> spread(change, row != null && Rows.version(row, 0) < change.version() ? row : null, done));
+            return;
         }
+        showOld(change, old -> {
+            OldRowRoom.Place place = tilings.oldRows.placeFor(old == null ? 0 : old.length, isCurrent);
+            Runnable leave = () -> {
+                place.leave();
+                done.run();
+            };
+            if (place.tryEnter()) {
+                spread(change, old, leave);
+            } else {
+                place.await(() -> showOld(change, again -> spread(change, again, leave)));
+            }
+        });
+    }
+
+    /** Gives the row that the change replaces, if the ground still has it. */
+    private void showOld(ChangeRecord change, Consumer<byte @Nullable []> then) {
+        showRow(
+                change.name(),
+                change.hasOrigin() ? change.origin() : change.cell(),
+                true,
+                isCurrent,
+                row -> then.accept(row != null && Rows.version(row, 0) < change.version() ? row : null));
     }
 
     private void spread(ChangeRecord change, byte @Nullable [] old, Runnable done) {

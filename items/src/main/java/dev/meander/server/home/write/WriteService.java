@@ -26,12 +26,14 @@ import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.KeyReceipt;
 import dev.meander.server.home.state.KeyReceipts;
+import dev.meander.server.home.state.KeyResidency;
 import dev.meander.server.home.state.RowPrefetch;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.shape.TilingQueue;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Fullness;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.WireIndex;
 import dev.meander.wire.Write;
@@ -39,6 +41,7 @@ import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +66,14 @@ public final class WriteService {
     private final HomeReads reads;
     private final WriteBudget room;
     private final KeyRoom keyRoom;
+    private final KeyResidency keyResidency;
     private final Uptimes uptimes;
     private final TilingQueue tilings;
     private final WriteReplies replies;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
+
+    /** Those of which another replica's server has no room for more pending changes, as of the last tick. */
+    private final Set<HomeLeader> heldUp = new HashSet<>();
 
     public WriteService(Services services, Replicas replicas, StepService steps, HomeReads reads) {
         this.reads = reads;
@@ -74,10 +81,12 @@ public final class WriteService {
         this.replicas = replicas;
         this.replies = new WriteReplies(services, replicas::beforeFlush);
         this.uptimes = new Uptimes(services);
-        this.tilings = new TilingQueue(services.loop());
+        this.tilings =
+                new TilingQueue(services.loop(), services.settings().heap().oldShapeRows());
         this.room = new WriteBudget(
                 services.settings().get(Setting.WRITES_MAX_PENDING),
                 services.settings().heap());
+        this.keyResidency = new KeyResidency(replicas, services.settings());
         this.keyRoom = new KeyRoom(
                 services.settings().keyReceiptBytes(), services.settings().nanos(Setting.KEYS_RETENTION_MS));
         this.ground = new GroundCaller(services, replicas, steps, room);
@@ -111,6 +120,11 @@ public final class WriteService {
             HomeLeader leader = home == null ? null : leaderOf(home);
             if (leader == null) {
                 outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
+                continue;
+            }
+            if (!heldUp.isEmpty() && heldUp.contains(leader)) {
+                String why = "a server of the item's home has too many writes in progress";
+                outcomes.set(i, HomeLeader.failed(Overload.refuse(services.counters(), WRITES_OVERLOADED, why)));
                 continue;
             }
             // Only a leader can say. A server that has just started has yet to hear of the others' clocks.
@@ -199,6 +213,9 @@ public final class WriteService {
                 leader.end();
             }
         }
+        keyResidency.tick();
+        tilings.oldRows.tick();
+        heldUp.clear();
         long pendingBytes = 0;
         long keyBytes = 0;
         Map<String, Long> receiptBytes = new HashMap<>();
@@ -206,14 +223,14 @@ public final class WriteService {
             pendingBytes += home.state().pendingBytes();
             ((HomeState) home.state()).ledger().addBulkyBytesTo(receiptBytes);
             reads.sweepTombstones(home);
-            reads.loadKeys(home);
             KeyReceipts keys = ((HomeState) home.state()).keys();
             keys.notePeriod(nowNanos);
-            keyBytes += keys.memoryBytes();
+            keyBytes += keys.chargedBytes();
             HomeLeader leader = leaderOf(home);
             if (leader == null) {
                 keys.dropIndex();
             } else {
+                heed(leader, replicas.fullness().fullestOf(home.descriptor()));
                 leader.tick(nowNanos);
                 leader.expire(Math.ceilDiv(MAX_EXPIRING, leaders.size()));
             }
@@ -221,9 +238,18 @@ public final class WriteService {
         keyRoom.setHeld(keyBytes, nowNanos);
         room.setPendingBytes(pendingBytes);
         room.setReceiptBytes(receiptBytes);
+        replicas.fullness().setOfHomes(keyRoom.share(), room.receiptShare(), room.hasTooManyPending());
         ground.tick(nowNanos);
         // After the refusals of the writes that only wait, which would otherwise count as in doubt.
         replicas.beforeFlush(() -> replies.tick(nowNanos));
+    }
+
+    private void heed(HomeLeader leader, Fullness fullest) {
+        leader.keyed.fullestShare = fullest.getKeys();
+        leader.receipts.fullestShare = fullest.getBulkyReceipts();
+        if (fullest.getPendingChanges()) {
+            heldUp.add(leader);
+        }
     }
 
     long versionClock() {

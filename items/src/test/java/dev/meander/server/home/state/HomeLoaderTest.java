@@ -23,7 +23,7 @@ class HomeLoaderTest {
         SplittableRandom random = new SplittableRandom(1);
         Map<ItemName, HomeRow> rows = new HashMap<>();
         List<HomeTable> loaded = new ArrayList<>();
-        HomeLoader loader = new HomeLoader(Span.HOMES, 100, EXPIRED, (table, _) -> loaded.add(table));
+        HomeLoader loader = new HomeLoader(Span.HOMES, 100, EXPIRED, false, (table, _) -> loaded.add(table));
         for (int i = 0; i < 5000; i++) {
             ItemName name = ItemName.of("bikes".getBytes(UTF_8), ("bike-" + i).getBytes(UTF_8));
             HomeRow row = anyRow(random, EXPIRED - 2500 + i);
