@@ -25,6 +25,7 @@ import dev.meander.wire.Ping;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,8 +154,13 @@ class RecoveredGuardsScenarioTest {
     @Test
     void aRunThatWakesAfterAnotherHasFinishedLeavesTheIndexesInService() {
         Stage stage = indexedAndLost();
+        AtomicBoolean founded = new AtomicBoolean();
+        stage.cluster.network.setCensor(message -> {
+            founded.compareAndSet(false, message.getRecovery().hasEnroll());
+            return message;
+        });
         Operator.Run first = new Operator(stage.cluster).begin(true);
-        stage.runExactlyUntil("the mending", 120, () -> first.hasSaid("Holding"));
+        stage.runExactlyUntil("the new ranges", 120, founded::get);
         Runnable wake = first.suspend();
         var _ = new Operator(stage.cluster).recover();
         stage.world.runFor(5 * SECONDS);

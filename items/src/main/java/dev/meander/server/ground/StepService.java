@@ -8,6 +8,7 @@ import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.StepAnswer;
 import dev.meander.protocol.StepBundle;
@@ -335,7 +336,11 @@ public final class StepService {
                     }
                 }
             }
-            StepRequest.Builder all = ChangeRecords.put(StepRequest.newBuilder().setKeepDeparted(true), steps);
+            StepRequest.Builder all = ChangeRecords.put(
+                    StepRequest.newBuilder()
+                            .setKeepDeparted(true)
+                            .setChecksEntries(services.version().current() >= Protocol.SINCE_0_8),
+                    steps);
             stageNanos = services.loop().nanos();
             if (!leader.propose(Command.newBuilder().setSteps(all).build(), this, this)) {
                 run();

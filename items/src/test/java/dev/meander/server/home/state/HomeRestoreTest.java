@@ -74,6 +74,16 @@ class HomeRestoreTest {
         assertThat(log(put("bikes", "2")).result().hasFailure()).isFalse();
     }
 
+    @Test
+    void aMirrorsNumberEndsThoseBeforeIt() {
+        for (long number : new long[] {RESTORE, RESTORE + 2}) {
+            RestoreStep.Builder step = RestoreStep.newBuilder().setBegun(number).setLayer(LayerNames.MIRROR);
+            home.apply(Command.newBuilder().setRestore(step).build(), new Changes());
+        }
+
+        assertThat(code(put("bikes", "1").setRestore(RESTORE))).isEqualTo(Code.CONFLICT);
+    }
+
     /** Its leader has found nothing against any of them, just before the mirror's end was logged. */
     @Test
     void aDropAPolicyAndAnIndexOfAMirrorAreTestedWhenTheyAreApplied() {
