@@ -3,14 +3,11 @@ package dev.meander.cli;
 import static dev.meander.cli.Run.meander;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.launch.Ports;
 import dev.meander.server.range.store.SavedState;
 import dev.meander.storage.StoredData;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.PairReport;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,10 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(strings = {"0.5.0", "0.6.0"})
 class ReleasedClusterTest {
-    private final List<String> addresses =
-            Stream.generate(Ports::anyFree).limit(6).toList();
-    private final String join = "--join=" + String.join(",", addresses);
-    private final List<Process> started = new ArrayList<>();
+    private static final int SERVERS = 6;
+
+    private ArchivedServers servers;
 
     @Parameter
     String release;
@@ -44,25 +40,18 @@ class ReleasedClusterTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/cluster-" + release + ".zip"));
-                Stream<Path> files = Files.walk(zip.getPath("/"))) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                Path copy = Path.of(dir.toString(), file.toString());
-                Files.createDirectories(copy.getParent());
-                Files.copy(file, copy);
-            }
-        }
+        servers = new ArchivedServers("cluster-" + release + ".zip", SERVERS, dir);
     }
 
     @AfterEach
     void stop() {
-        started.forEach(process -> process.destroyForcibly().onExit().join());
+        servers.close();
     }
 
     @Test
     void itsPairReportsAreRead() throws IOException {
         List<NodeRecord> disks = new ArrayList<>();
-        for (int n = 1; n <= addresses.size(); n++) {
+        for (int n = 1; n <= SERVERS; n++) {
             try (StoredData data = StoredData.open(dir.resolve("n" + n + "/data"))) {
                 disks.add(SavedState.read(data.recovered(), new Random(1)).node());
             }
@@ -90,9 +79,7 @@ class ReleasedClusterTest {
             Files.move(dir.resolve("keys/" + grant), keys(grant));
             Files.copy(keys("read/ca.pem"), keys(grant + "/ca.pem"));
         }
-        for (int n = 1; n <= addresses.size(); n++) {
-            start(n);
-        }
+        servers.start(256, "--credentials=" + keys("node"));
         as("read", "status", "--wait=120").ok();
 
         assertThat(as("fleet", "export", "--json", "--layer=vans").ok().out().lines())
@@ -110,29 +97,10 @@ class ReleasedClusterTest {
         as("write", "put", "v0", 1, 2, "--layer=vans").ok();
     }
 
-    private void start(int n) throws IOException {
-        started.add(new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:TieredStopAtLevel=1",
-                        "-Xmx256m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Main.class.getName(),
-                        "server",
-                        "--dir=" + dir.resolve("n" + n),
-                        "--zone=z" + n % 3,
-                        "--listen=" + addresses.get(n - 1),
-                        join,
-                        "--credentials=" + keys("node"))
-                .redirectErrorStream(true)
-                .redirectOutput(dir.resolve("n" + n + ".log").toFile())
-                .start());
-    }
-
     private Run as(String caller, Object... arguments) {
-        return meander(
-                Stream.concat(Stream.of(arguments), Stream.of(join, "--timeout=60", "--credentials=" + keys(caller)))
-                        .toArray());
+        return meander(Stream.concat(
+                        Stream.of(arguments), Stream.of(servers.join, "--timeout=60", "--credentials=" + keys(caller)))
+                .toArray());
     }
 
     private Path keys(String name) {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Geometries;
 import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Geometry;
@@ -163,6 +165,41 @@ class ShapeScenarioTest {
                         refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID))
                 .hasMessageContaining(cause);
         stage.finish();
+    }
+
+    /** No range lists so many layers. A lookup fails, or finds all, wherever the first recovery is interrupted. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 15, 30, 60})
+    void shapesOfVeryManyLayersOutlastARecoveryThatIsInterruptedAmidTheirRebuild(long millis) {
+        Stage stage = new Stage(1, 3, Map.of());
+        Geometry outline =
+                Geometries.polygon(List.of(List.of(new Position(1, 1), new Position(1, 1.01), new Position(1.01, 1))));
+        List<Write> fences = IntStream.range(0, 300)
+                .mapToObj(i -> Write.put("trip-" + i, "fence", outline, new byte[0]))
+                .toList();
+        assertThat(stage.await(stage.client.client.batch(fences))).allMatch(Outcome::saved);
+        stage.world.runFor(2 * SECONDS);
+        assertThat(stage.await(stage.client.client.anyIsShape(List.of()))).isTrue();
+        for (Machine machine : stage.cluster.machines.subList(0, 2)) {
+            machine.stop(true);
+            machine.wipe();
+        }
+        stage.cluster.machines.subList(0, 2).forEach(Machine::start);
+        stage.world.runFor(8 * SECONDS);
+
+        Operator.Run run = new Operator(stage.cluster).begin(true);
+        stage.runExactlyUntil("the rebuild", 120, () -> run.hasSaid("Holding writes, and rebuilding"));
+        stage.world.runFor(millis * MILLIS);
+        run.interrupt();
+        Search inside = Search.point(1.002, 1.002);
+        int found = stage.await(stage.client
+                .client
+                .containing(inside)
+                .handle((result, error) -> error == null ? result.items().size() : -1));
+        assertThat(found).isIn(-1, 300);
+
+        new Operator(stage.cluster).recover();
+        assertThat(stage.await(stage.client.client.containing(inside)).items()).hasSize(300);
     }
 
     private static Edit shape(double west, double east) {

@@ -126,6 +126,9 @@ public final class GroundState implements RangeState {
     /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link NewItemFilter}. */
     private boolean blind;
 
+    /** Whether it has asked for pieces. Other entries are spared the cache misses of looking. */
+    private boolean pinsPieces;
+
     /** The last entry that a {@link Lookahead} has seen, until it is applied. Only speed depends on it. */
     private @Nullable Command seenAhead;
 
@@ -381,6 +384,7 @@ public final class GroundState implements RangeState {
             open(reads, reads::wake);
             return false;
         }
+        pinsPieces = true;
         if (command.hasSplit()) {
             List<Key> starts = command.getSplit().getPartsList().stream()
                     .map(part -> Wire.span(part).start())
@@ -424,7 +428,7 @@ public final class GroundState implements RangeState {
     @Override
     public boolean isSelfContained() {
         return (resident() || (pages.isEmpty() && pageReads.isIdle()))
-                && pieceReads.isIdle()
+                && (!shapes.hasPieces() || pieceReads.isIdle())
                 && opening.isEmpty()
                 && !counting;
     }
@@ -519,7 +523,10 @@ public final class GroundState implements RangeState {
         } finally {
             blind = false;
             pages.unpin();
-            pieceReads.unpin();
+            if (pinsPieces) {
+                pinsPieces = false;
+                pieceReads.unpin();
+            }
             rowLock.unlockWrite();
         }
     }
@@ -980,7 +987,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public Shed shed(long wantedBytes, Shortage shortage) {
-        if (pages.isEmpty() && shapes.pieceBytes() == 0) {
+        if (pages.isEmpty() && !shapes.hasPieces()) {
             return Shed.NOTHING;
         }
         rowLock.lockWrite();

@@ -8,6 +8,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
+import dev.meander.server.shape.ShapeLayers;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.ScanRequest;
@@ -111,7 +112,7 @@ public final class ScanService {
         // Asking whether there are shapes reads next to nothing of a range that has had none.
         boolean hasNone = request.getWhere().equals(Filter.ANY_OUTLINE.toWire())
                 && replica.applied() >= index
-                && replica.state().meta().getShapes().getLayersCount() == 0;
+                && ShapeLayers.areNoneIn(replica.state().meta());
         replicas.persistence()
                 .readSince(
                         replica,

@@ -114,7 +114,7 @@ public final class RangeShapes {
 
     /** What its pieces take when all are in memory, if it {@link #isCounted}. */
     public long pieceBytes() {
-        return known ? pieces.bytes() : lastPieceBytes;
+        return !hasPieces() ? 0 : known ? pieces.bytes() : lastPieceBytes;
     }
 
     /** False until a range that a cluster of version 5 has saved is first read. */
@@ -124,7 +124,11 @@ public final class RangeShapes {
 
     /** Whether no piece that it knows is on the disk alone. */
     public boolean isWhole() {
-        return pieces.isWhole();
+        return !hasPieces() || pieces.isWhole();
+    }
+
+    public boolean hasPieces() {
+        return piecesEnd != 0;
     }
 
     /** Whether a lookup at this leaf has all its pieces in memory. */

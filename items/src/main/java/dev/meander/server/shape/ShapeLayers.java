@@ -1,6 +1,7 @@
 package dev.meander.server.shape;
 
 import dev.meander.protocol.Protocol;
+import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ShapesMeta;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,6 +22,11 @@ public final class ShapeLayers {
         this.clusterVersion = clusterVersion;
         this.any = meta.getAnyLayer();
         meta.getLayersList().forEach(this::add);
+    }
+
+    /** Whether the range of this meta is sure to hold no shape's own row. */
+    public static boolean areNoneIn(RangeMeta meta) {
+        return !meta.getShapes().getAnyLayer() && meta.getShapes().getLayersCount() == 0;
     }
 
     public boolean isEmpty() {

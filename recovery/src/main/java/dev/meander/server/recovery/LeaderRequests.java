@@ -19,6 +19,7 @@ import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.lifecycle.ReplicaAdmin;
 import dev.meander.server.range.state.RangeState;
+import dev.meander.server.shape.ShapeLayers;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -156,7 +157,7 @@ final class LeaderRequests {
                             Wire.key(request.getKey()),
                             Wire.key(request.getScan().getEnd()));
                     ShapesPage rows = new ShapesPage(asked.intersect(span), pageBytes);
-                    if (replica.state().meta().getShapes().getLayersCount() == 0) {
+                    if (ShapeLayers.areNoneIn(replica.state().meta())) {
                         RecoveryService.answer(rows.page().setRange(replica.hint()), reply);
                     } else {
                         read(rows, rows::page);

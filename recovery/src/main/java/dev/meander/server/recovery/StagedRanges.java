@@ -14,7 +14,9 @@ import dev.meander.storage.Disk;
 import dev.meander.wire.RangeMeta;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -25,6 +27,9 @@ final class StagedRanges {
     private final Consumer<String> failed;
     private final List<Disk.Stage> stages = new ArrayList<>();
     private final List<RangeMeta> metas = new ArrayList<>();
+
+    /** Those that the meta of the span in progress lists. */
+    private final Set<String> shapeLayers = new HashSet<>();
 
     StagedRanges(ReplicaAdmin replicas, List<Span> spans, Consumer<String> failed) {
         this.replicas = replicas;
@@ -53,6 +58,7 @@ final class StagedRanges {
             return;
         }
         stages.add(replicas.stage(spans.get(next)));
+        shapeLayers.clear();
         RangeMeta.Builder counts = RangeMeta.newBuilder();
         write(pages.apply(next), spans.get(next), counts, () -> {
             metas.add(counts.build());
@@ -97,7 +103,7 @@ final class StagedRanges {
         });
     }
 
-    private static void count(Key key, byte[] name, byte[] value, RangeMeta.Builder meta) {
+    private void count(Key key, byte[] name, byte[] value, RangeMeta.Builder meta) {
         if (Span.HOMES.contains(key)) {
             HomeRow row = KeySegment.isSegment(name) ? HomeRow.ABSENT : HomeRow.decode(ByteBuffer.wrap(value));
             if (row.exists()) {
@@ -108,7 +114,7 @@ final class StagedRanges {
         } else if (GroundRows.isItem(name)) {
             meta.setItems(meta.getItems() + 1).setBytes(meta.getBytes() + value.length - Rows.HEADER_BYTES);
             String layer = Outlines.length(value) == 0 ? null : new ItemName(name).layer();
-            if (layer != null && !meta.getShapes().getLayersList().contains(layer)) {
+            if (layer != null && shapeLayers.add(layer)) {
                 meta.getShapesBuilder().addLayers(layer);
             }
         }

@@ -11,6 +11,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
+import dev.meander.server.shape.ShapeLayers;
 import dev.meander.server.shape.Spread;
 import dev.meander.wire.Change;
 import dev.meander.wire.RecoveryReply;
@@ -44,9 +45,10 @@ final class ShapeRebuild {
         RangeMetas ranges = new RangeMetas();
         return ranges.ask(session, Span.GROUND)
                 .thenApply(_ -> ranges.in(Span.GROUND).stream()
-                        .map(range -> range.getMeta().getShapes())
-                        .anyMatch(shapes ->
-                                shapes.getLayersCount() > 0 || shapes.getPiecesEnd() != 0 || shapes.getRebuilding()));
+                        .map(range -> range.getMeta())
+                        .anyMatch(meta -> !ShapeLayers.areNoneIn(meta)
+                                || meta.getShapes().getPiecesEnd() != 0
+                                || meta.getShapes().getRebuilding()));
     }
 
     /** @param mark no lost home has given out a higher version */
