@@ -6,9 +6,12 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.meander.client.Feed;
+import dev.meander.client.Geometries;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
+import dev.meander.geo.Geometry;
+import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -41,6 +44,9 @@ class SourceConnectorTest {
             "transforms.wrap.topic.field", "topic",
             "topic.creation.default.partitions", "-1",
             "topic.creation.default.replication.factor", "-1");
+
+    /** As in the manual. */
+    private static final String RECORD_BYTES = "4194304";
 
     private final List<String> written = new ArrayList<>();
     private final List<JsonNode> read = new ArrayList<>();
@@ -78,7 +84,8 @@ class SourceConnectorTest {
                 cluster.kill();
                 cluster.start();
                 written.add("put 7 "
-                        + client.write(Write.put("bikes", "7", 1, 2, new byte[1 << 20]))
+                        + client.write(Write.put("bikes", "7", 1, 2, new byte[1 << 20])
+                                        .geometry(longestOutline()))
                                 .version());
                 written.add("delete 7 " + client.delete("bikes", "7").version());
                 awaitAll(consumer);
@@ -172,11 +179,24 @@ class SourceConnectorTest {
                 Map.entry("transforms", "slim"),
                 Map.entry("transforms.slim.type", "org.apache.kafka.connect.transforms.ReplaceField$Value"),
                 Map.entry("transforms.slim.exclude", "ttl_ms"),
-                Map.entry("producer.override.max.request.size", "2097152"),
-                Map.entry("topic.creation.default.max.message.bytes", "2097152"),
+                Map.entry("producer.override.max.request.size", RECORD_BYTES),
+                Map.entry("topic.creation.default.max.message.bytes", RECORD_BYTES),
                 Map.entry("topic.creation.default.partitions", "-1"),
                 Map.entry("topic.creation.default.replication.factor", "-1"));
         return create(kafka, cluster, "bikes", config);
+    }
+
+    /** Triangles, since each ring repeats its first vertex, at positions with many digits. */
+    private static Geometry longestOutline() {
+        return Geometries.polygons(IntStream.range(0, 32_000 / 3)
+                .mapToObj(i -> {
+                    double lat = -10 - i / 100 * Math.PI / 1000;
+                    double lon = -100 - i % 100 * Math.PI / 1000;
+                    double side = Math.E / 1000;
+                    return List.of(List.of(
+                            new Position(lat, lon), new Position(lat, lon + side), new Position(lat + side, lon)));
+                })
+                .toList());
     }
 
     private static String statusOf(RealKafka kafka, String name) throws IOException, InterruptedException {
