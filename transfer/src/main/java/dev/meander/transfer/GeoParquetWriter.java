@@ -1,6 +1,5 @@
 package dev.meander.transfer;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static org.apache.parquet.schema.LogicalTypeAnnotation.stringType;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
@@ -34,11 +33,8 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
-import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.io.ByteOrderValues;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBReader;
@@ -58,7 +54,7 @@ final class GeoParquetWriter implements ItemWriter {
     /** What is held in memory, and what a reader can skip or hand to a thread. */
     private static final long ROW_GROUP_BYTES = 16 << 20;
 
-    private static final GeometryFactory GEOMETRIES = new GeometryFactory();
+    private final GeometryFactory geometries = new GeometryFactory();
 
     private final OwnColumns columns;
     private final MessageType schema;
@@ -121,9 +117,10 @@ final class GeoParquetWriter implements ItemWriter {
         if (shape != null && columns.hasRedrawnShapes() && redraws(shape)) {
             row.add(AS_GIVEN, shape.toWkt());
         }
-        org.locationtech.jts.geom.Geometry drawn = shape == null ? null : drawn(shape.parts(), shape.isMultiPolygon());
+        org.locationtech.jts.geom.Geometry drawn =
+                shape == null ? null : WellKnown.of(shape.parts(), shape.isMultiPolygon());
         byte[] geometry =
-                wkb.write(drawn == null ? GEOMETRIES.createPoint(new Coordinate(item.lon(), item.lat())) : drawn);
+                wkb.write(drawn == null ? geometries.createPoint(new Coordinate(item.lon(), item.lat())) : drawn);
         try {
             file.write(row.append("geometry", Binary.fromConstantByteArray(geometry)));
         } catch (IOException e) {
@@ -134,43 +131,19 @@ final class GeoParquetWriter implements ItemWriter {
     /** Whether the shape has an edge that follows a flat map's line, or rings that well-known binary cannot hold. */
     static boolean redraws(Geometry shape) {
         List<List<List<Position>>> parts = shape.parts();
-        return drawn(parts, shape.isMultiPolygon()) == null || Polygon.addedVertices(parts) > 0;
+        return WellKnown.of(parts, shape.isMultiPolygon()) == null || Polygon.addedVertices(parts) > 0;
     }
 
     /** Whether an export writes these bytes beside that text in {@link #AS_GIVEN}, so that nobody has edited them. */
     static boolean isDrawingOf(String given, byte[] geometry) {
         try {
             Outline outline = Outline.of(WellKnown.read(AS_GIVEN, given));
-            org.locationtech.jts.geom.Geometry drawn = drawn(outline.parts(), outline.multiple());
+            org.locationtech.jts.geom.Geometry drawn = WellKnown.of(outline.parts(), outline.multiple());
             return drawn == null || drawn.equalsExact(new WKBReader().read(geometry));
         } catch (IllegalArgumentException | ParseException noPolygon) {
             // The import then reports the row.
             return true;
         }
-    }
-
-    /** With all the vertices that make its edges great circles. Null if these are no rings, which servers of 0.7.0 did not refuse. */
-    private static org.locationtech.jts.geom.@Nullable Geometry drawn(
-            List<List<List<Position>>> parts, boolean multiple) {
-        try {
-            checkArgument(Polygon.vertices(parts) <= Polygon.MAX_VERTICES, "too many vertices");
-            org.locationtech.jts.geom.Polygon[] polygons = Polygon.withAddedVertices(parts).stream()
-                    .map(rings -> GEOMETRIES.createPolygon(
-                            ring(rings.isEmpty() ? List.of() : rings.getFirst()),
-                            rings.stream().skip(1).map(GeoParquetWriter::ring).toArray(LinearRing[]::new)))
-                    .toArray(org.locationtech.jts.geom.Polygon[]::new);
-            return multiple ? GEOMETRIES.createMultiPolygon(polygons) : polygons[0];
-        } catch (IllegalArgumentException noRings) {
-            return null;
-        }
-    }
-
-    private static LinearRing ring(List<Position> vertices) {
-        CoordinateList ring = new CoordinateList();
-        vertices.forEach(vertex -> ring.add(new Coordinate(vertex.lon(), vertex.lat()), true));
-        ring.closeRing();
-        checkArgument(ring.size() >= 4, "a ring has at least 4 positions");
-        return GEOMETRIES.createLinearRing(ring.toCoordinateArray());
     }
 
     /** A part of a Parquet file is of no use. */

@@ -1,6 +1,7 @@
 package dev.meander.transfer;
 
 import dev.meander.client.Geometries;
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Geometry;
 import dev.meander.geo.Position;
 import java.util.ArrayList;
@@ -102,7 +103,19 @@ record Outline(List<List<List<Position>>> parts, boolean multiple, boolean hasHe
 
     /** Checks the rings, which may take long. */
     Geometry build() {
-        return Geometries.of(parts, multiple);
+        try {
+            return Geometries.of(parts, multiple);
+        } catch (MeanderException e) {
+            boolean crosses = String.valueOf(e.getMessage()).matches(".*(?:cross|intersects|not inside).*");
+            org.locationtech.jts.geom.Geometry flat = crosses ? WellKnown.of(parts, multiple) : null;
+            if (flat == null || !flat.isValid()) {
+                throw e;
+            }
+            throw new IllegalArgumentException(
+                    e.getMessage()
+                            + "; it is sound on a flat map, but long edges bow on the globe, so add vertices, as with ogr2ogr -segmentize 0.1",
+                    e);
+        }
     }
 
     private static List<JsonValue> elements(JsonValue list) {

@@ -206,7 +206,7 @@ final class Rows {
         } catch (IllegalArgumentException | MeanderException e) {
             // Numbers in another system are mostly out of range, and it is the system that should be named.
             if (isNew) {
-                noteLeftOut(columns, cells, columns.hasGeometryBeside(cells));
+                noteLeftOut(columns, cells, columns.has(Field.POSITION) || columns.hasGeometryBeside(cells));
             }
             checkUnused(line, columns, cells, 0, 0);
             reject(line, String.valueOf(e.getMessage()));

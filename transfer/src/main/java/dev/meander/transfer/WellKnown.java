@@ -1,14 +1,24 @@
 package dev.meander.transfer;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.CharStreams;
 import dev.meander.geo.CoordinateSystems;
+import dev.meander.geo.Polygon;
+import dev.meander.geo.Position;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.io.InputStreamInStream;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBReader;
@@ -22,6 +32,8 @@ final class WellKnown {
     /** A byte order, and then a type that is 3, 6 or 7 plus any thousands, with the flags of PostGIS. */
     private static final Pattern WKB = Pattern.compile(
             "(?i)(?:\\\\x)?(01(?:0[367]00|E[BEF]03|D[367]07|B[BEF]0B)00.0|00.000(?:000[367]|03E[BEF]|07D[367]|0BB[BEF]))\\p{XDigit}{8}");
+
+    private static final GeometryFactory GEOMETRIES = new GeometryFactory();
 
     private WellKnown() {}
 
@@ -66,5 +78,28 @@ final class WellKnown {
             throw new IllegalArgumentException("the polygon " + Columns.quote(text) + " has more text after its end");
         }
         return read;
+    }
+
+    /** The reverse, with all the vertices that make the edges great circles. Null if these are no rings, which servers of 0.7.0 did not refuse. */
+    static @Nullable Geometry of(List<List<List<Position>>> parts, boolean multiple) {
+        try {
+            checkArgument(Polygon.vertices(parts) <= Polygon.MAX_VERTICES, "too many vertices");
+            org.locationtech.jts.geom.Polygon[] polygons = Polygon.withAddedVertices(parts).stream()
+                    .map(rings -> GEOMETRIES.createPolygon(
+                            ring(rings.isEmpty() ? List.of() : rings.getFirst()),
+                            rings.stream().skip(1).map(WellKnown::ring).toArray(LinearRing[]::new)))
+                    .toArray(org.locationtech.jts.geom.Polygon[]::new);
+            return multiple ? GEOMETRIES.createMultiPolygon(polygons) : polygons[0];
+        } catch (IllegalArgumentException noRings) {
+            return null;
+        }
+    }
+
+    private static LinearRing ring(List<Position> vertices) {
+        CoordinateList ring = new CoordinateList();
+        vertices.forEach(vertex -> ring.add(new Coordinate(vertex.lon(), vertex.lat()), true));
+        ring.closeRing();
+        checkArgument(ring.size() >= 4, "a ring has at least 4 positions");
+        return GEOMETRIES.createLinearRing(ring.toCoordinateArray());
     }
 }

@@ -28,6 +28,7 @@ class WholeGeometryTest {
                 POLYGON + "," + RING + ")|after its end",
                 "MULTIPOLYGON((" + RING + ")),(" + RING + "))|after its end",
                 COLLECTION + "|GeometryCollection",
+                "POLYGON((0 50,40 50,40 50.5,20 50.5,0 50.5,0 50))|-segmentize",
                 "CURVEPOLYGON(" + RING + ")|ogr2ogr",
                 "MULTISURFACE((" + RING + "))|ogr2ogr",
                 "LINESTRING(3 49,4 50)|nor a polygon",
