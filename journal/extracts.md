@@ -44,3 +44,5 @@ Single runs on a machine with twice as much work as cores, so only the ratios me
 An import reads Parquet once more for its sample. DuckDB 1.5, GeoPandas and GDAL read the exported files with their types and system of coordinates.
 
 If these must be faster, keep the items in their stored form in the temporary file, and decode row groups on several threads.
+
+The temporary file has since got that form: see [an outline that stopped exports](bugs/bad-outline-stopped-exports.md).
