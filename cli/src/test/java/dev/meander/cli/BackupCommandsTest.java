@@ -300,7 +300,7 @@ class BackupCommandsTest {
             putLedger(Map.of("backup", backup, "claim", false));
         }
         if (step.equals("closed") || step.equals("withdrawn")) {
-            to.beginRestore(claim);
+            to.closeHomes(claim, "");
         } else {
             assertThat(on(target.dir(), "backup", dir).ok().out()).contains("whole: 1 item in");
         }
@@ -313,7 +313,7 @@ class BackupCommandsTest {
 
     @Test
     void aClaimThatAKilledRestoreLeftKeepsNoOtherBackupOut() {
-        to.beginRestore(putLedger(Map.of("backup", "another", "claim", true)));
+        to.closeHomes(putLedger(Map.of("backup", "another", "claim", true)), "");
         on(target.dir(), "restore", good).ok();
         assertThat(to.layers()).isEqualTo(from.layers());
     }
