@@ -82,8 +82,9 @@ public final class WriteRecord {
      *
      * @param cell that of its position
      * @param inspected the version of the item whose fields the home's leader has read for it, or 0
+     * @param began by the version clock, the caller had sent it by then
      */
-    public static WriteRecord of(Write write, ItemName name, long cell, long inspected) {
+    public static WriteRecord of(Write write, ItemName name, long cell, long inspected, long began) {
         long[] numbers = {
             write.getClient(),
             write.getStamp(),
@@ -95,7 +96,7 @@ public final class WriteRecord {
             inspected,
             write.getCaller(),
             write.getFence(),
-            write.getBegan()
+            began
         };
         ByteString[] texts = {write.getFieldsAfter(), write.getKeyDigest()};
         boolean needsItem = write.getIfPresent()

@@ -21,7 +21,8 @@ public final class WriteRecords {
         for (int i = 0; i < batch.getWritesCount(); i++) {
             Write write = batch.getWrites(i);
             long inspected = batch.getInspectedCount() == 0 ? 0 : batch.getInspected(i);
-            writes.add(WriteRecord.of(write, ItemName.of(write.getName()), batch.getCells(i), inspected));
+            writes.add(WriteRecord.of(
+                    write, ItemName.of(write.getName()), batch.getCells(i), inspected, write.getBegan()));
         }
         Backing records = Backing.of(batch.getRecords());
         for (int at = records.from(); at < records.to(); ) {

@@ -58,7 +58,7 @@ class WriteRecordTest {
                     .setKeyDigest(ByteString.copyFrom(new byte[(int) numbers[12]]))
                     .setValue(ByteString.copyFromUtf8("red"))
                     .build();
-            WriteRecord sent = WriteRecord.of(write, NAME, 5, numbers[7]);
+            WriteRecord sent = WriteRecord.of(write, NAME, 5, numbers[7], write.getBegan());
 
             WriteRecord read = read(WriteRecords.join(List.of(sent, sent))).get(1);
 
@@ -95,7 +95,7 @@ class WriteRecordTest {
     }
 
     private static ByteString bytesOf(Write.Builder write) {
-        return WriteRecords.join(List.of(WriteRecord.of(write.build(), NAME, 5, 0)));
+        return WriteRecords.join(List.of(WriteRecord.of(write.build(), NAME, 5, 0, 0)));
     }
 
     private static List<WriteRecord> read(ByteString records) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -283,6 +284,43 @@ class WriteFenceScenarioTest {
         next.send("GEOADD bikes 2 2 old");
 
         KnownIssue.shows("the write waited", () -> assertThat(next.replies(1)).containsExactly(":0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJavaClientsWriteThatAFailureHoldsUpStopsNoLaterOne(boolean kill) {
+        assertThat(afterEarlierCall(
+                        kill, () -> stage.client.client.write(Write.put("bikes", "old", 3, 3, new byte[0]))))
+                .startsWith(":");
+        assertThat(get("old")).isPresent();
+    }
+
+    @Test
+    void norShouldADropThatAFailureHoldsUp() {
+        String reply = afterEarlierCall(true, () -> stage.client.client.dropLayer("bikes"));
+
+        KnownIssue.shows("the write waited", () -> assertThat(reply).startsWith(":"));
+    }
+
+    /** The reply to a put that is sent 60 ms after the call, while no server answers. The call's own attempt is served first. */
+    private String afterEarlierCall(boolean kill, Supplier<CompletableFuture<?>> call) {
+        stage.await(stage.client.client.write(Write.put("bikes", "old", 1, 1, new byte[0])));
+        caller.call("GEOADD bikes 1 1 old");
+        stage.cluster.machines.forEach(machine -> machine.loop().pause());
+        CompletableFuture<?> earlier = call.get();
+        stage.world.runFor(60 * MILLIS);
+        Runnable heal = cutOff();
+        caller.send("GEOADD bikes 2 2 old");
+        stage.world.runFor(400 * MILLIS);
+        if (kill) {
+            stage.cluster.machines.forEach(machine -> machine.stop(true));
+            stage.cluster.machines.forEach(Machine::start);
+        } else {
+            stage.cluster.machines.forEach(machine -> machine.loop().resume());
+        }
+        stage.await(earlier);
+        heal.run();
+        return caller.replies(1).getFirst();
     }
 
     @Test

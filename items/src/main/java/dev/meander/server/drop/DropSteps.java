@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.IndexEntries;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -140,7 +141,10 @@ record DropSteps(
         }
         boolean leavesRows = step.getKind() == DropStep.Kind.CLEAR && step.getRun() != 0;
         Command.Builder command = Command.newBuilder()
-                .setDrop(step.toBuilder().setClock(services.clock().now()).setLeavesRows(leavesRows));
+                .setDrop(step.toBuilder()
+                        .setClock(services.clock().now())
+                        .setLeavesRows(leavesRows)
+                        .setKeepsFences(services.version().current() >= Protocol.SINCE_0_8));
         if (step.getKind() == DropStep.Kind.ERASE && step.getDrop().getKeptVersion() != 0) {
             command.getHistoryBuilder().setKeptVersion(step.getDrop().getKeptVersion());
         }

@@ -71,8 +71,9 @@ final class WriteOrder {
         }
         heldWrites += writes.size();
         long bytes = 0;
+        long now = nanos.getAsLong();
         for (int i = 0; i < writes.size(); i++) {
-            PendingWrite pending = new PendingWrite(writes.get(i), caller, i, deadlineNanos);
+            PendingWrite pending = new PendingWrite(writes.get(i), caller, i, now, deadlineNanos);
             bytes += pending.bytes();
             add(pending);
         }

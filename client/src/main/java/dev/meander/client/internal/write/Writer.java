@@ -439,9 +439,12 @@ public final class Writer implements Lanes.Owner {
         long now = cluster.loop.nanos();
         long leftNanos = pending.ownDeadlineNanos - now;
         String cause = failure.getCause();
-        pending.cameLate |= cause.equals(Wire.LATE);
+
         if (cause.equals(Wire.GROUND_SILENT) && leftNanos <= WriteSender.RETURN_NANOS + TICK_NANOS) {
             refuseWithFollowers(pending, Wire.failure(Failure.Code.UNAVAILABLE, failure.getMessage()), now);
+        } else if (cause.equals(Wire.LATE) && !pending.cameLate) {
+            pending.cameLate = true;
+            release(pending);
         } else {
             if (cause.equals(LayerNames.CLOSED)) {
                 pause(pending);

@@ -16,6 +16,7 @@ import dev.meander.protocol.WriteRecord;
 import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.home.state.HomeRow.Receipt;
+import dev.meander.server.home.state.WriteFence.Verdict;
 import dev.meander.server.range.state.Lookahead;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
@@ -402,7 +403,7 @@ public final class HomeState implements RangeState {
         List<WriteRecord> writes = WriteRecords.of(batch);
         Decision[] decisions = new Decision[again + writes.size()];
         for (int i = 0; i < again; i++) {
-            decisions[i] = renumber(batch.getAgain(i), batch.getClock(), changes);
+            decisions[i] = renumber(batch.getAgain(i), batch, changes);
         }
         for (int i = 0; i < writes.size(); i++) {
             if (i % RowPrefetch.CAPACITY == 0 && writes.size() > 1) {
@@ -468,6 +469,9 @@ public final class HomeState implements RangeState {
             if (step.getVersion() != 0) {
                 Drop drop = step.getDrop();
                 layerFences.deleted(drop.getLayer(), drop.getCaller(), drop.getStamp());
+                if (step.getKeepsFences()) {
+                    layerFences.erased(drop.getLayer());
+                }
             }
             if (step.getEndsRestore()) {
                 fence.endUpTo(step.getVersion());
@@ -490,7 +494,7 @@ public final class HomeState implements RangeState {
         if (step.getLeavesRows()) {
             cut = cuts.reopening(cut, step.getClock());
         }
-        LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
+        LayerClearing clearing = new LayerClearing(cut, step.getKeepsFences(), items, forgotten, changes);
         table().clear(clearing, changes);
         clearing.finish(span);
         if (step.getLeavesRows()) {
@@ -561,33 +565,22 @@ public final class HomeState implements RangeState {
                 || (write.ifAbsent() && exists)
                 || (write.needsItem() && !exists)
                 || (write.ifVersion() != 0 && (!exists || row.version() != write.ifVersion()));
-        boolean overtaken = !conflict && WriteFence.hasWaited(write, batch.getClock()) && isOvertaken(name, row, write);
-        if (overtaken
-                && (!exists
-                        || (!write.onlyAdds()
-                                && WriteFence.of(row, forgotten).parts().stop(write, forgotten)))) {
+        Verdict verdict = !conflict && WriteFence.hasWaited(write, batch.getClock())
+                ? judge(name, row, write, exists)
+                : Verdict.IN_ORDER;
+        if (verdict == Verdict.REFUSED) {
             return refusal(write.fence() < forgotten ? WriteFence.TOO_OLD : WriteFence.OVERTAKEN);
         }
         layerFences.met(write.caller(), highestVersion);
         highestVersion += write.folded();
         long version = nextVersion(leastVersion(write, batch.getClock()));
-        if (!conflict) {
-            layerFences.saved(name.layer(), write.caller(), write.caller() == 0 ? version : write.began());
-            if (write.change().isDeletion()) {
-                layerFences.deleted(name.layer(), write.caller(), version);
-            }
-        }
+
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt = new Receipt(write.client(), write.stamp(), version, exists, conflict, write.fieldsAfter());
         if (!write.keyDigest().isEmpty()) {
             keys.add(write.keyDigest(), receipt, changes);
         }
-        List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
-        if (write.caller() != 0) {
-            WriteFence before = WriteFence.of(row, forgotten);
-            receipts = (conflict ? before : before.after(write, exists, overtaken, forgotten))
-                    .marking(receipts, nextVersion(0));
-        }
+        List<Receipt> receipts = date(row, write, receipt, verdict, batch.getDatesWrites());
         if (conflict
                 || (write.change().isDeletion() && !row.exists())
                 || (write.restore() != 0 && exists && !fence.isMirror())) {
@@ -605,14 +598,39 @@ public final class HomeState implements RangeState {
         return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch, changes);
     }
 
-    /** The row and its layer each err only on the safe side, so the word of either lets the write pass. */
-    private boolean isOvertaken(ItemName name, HomeRow row, WriteRecord write) {
-        return cuts.overtakes(name, write)
-                || (WriteFence.of(row, forgotten).stops(write)
-                        && (row.exists()
-                                ? layerFences.writtenSince(name.layer(), write.caller(), write.fence(), highestVersion)
-                                : layerFences.deletedSince(
-                                        name.layer(), write.caller(), write.fence(), highestVersion)));
+    private Verdict judge(ItemName name, HomeRow row, WriteRecord write, boolean exists) {
+        boolean layerPassed = row.exists()
+                ? layerFences.writtenSince(name.layer(), write.caller(), write.fence(), highestVersion)
+                : layerFences.deletedSince(name.layer(), write.caller(), write.fence(), highestVersion);
+        return WriteFence.of(row, forgotten).judge(write, exists, layerPassed, cuts.overtakes(name, write), forgotten);
+    }
+
+    /**
+     * Tells the fences of a write that has been decided, and gives the receipts that its row has then.
+     *
+     * @param dated false for an entry of an earlier version, where versions stand for all beginnings but those of gateways' puts and patches
+     */
+    private List<Receipt> date(HomeRow row, WriteRecord write, Receipt receipt, Verdict verdict, boolean dated) {
+        List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
+        long began = dated || write.caller() != 0 ? write.began() : receipt.version();
+        boolean deletes = !receipt.conflict() && write.change().isDeletion();
+        boolean marks =
+                write.caller() != 0 || (receipt.conflict() ? dated : WriteFence.isLate(began, receipt.version()));
+        if (!receipt.conflict()) {
+            layerFences.saved(write.name().layer(), write.caller(), began);
+        }
+        if (!marks && !deletes) {
+            return receipts;
+        }
+        WriteFence before = WriteFence.of(row, forgotten);
+        WriteFence after = receipt.conflict() ? before : before.after(write, receipt.existed(), verdict, forgotten);
+        if (deletes) {
+            layerFences.deleted(write.name().layer(), write.caller(), dated ? began : receipt.version());
+        }
+        if (deletes && dated) {
+            layerFences.deleted(write.name().layer(), before.caller(), before.began());
+        }
+        return marks ? after.marking(receipts, nextVersion(0)) : receipts;
     }
 
     private Insertion insert(HomeBatch batch, Changes changes) {
@@ -709,13 +727,13 @@ public final class HomeState implements RangeState {
     }
 
     /** Gives a change that met a floor a newer version. */
-    private Decision renumber(Place again, long clock, Changes changes) {
+    private Decision renumber(Place again, HomeBatch batch, Changes changes) {
         Pending old = pending.remove(again.getVersion());
         if (old == null) {
             return MISROUTED;
         }
         ItemName name = old.name;
-        long version = nextVersion(clock);
+        long version = nextVersion(batch.getClock());
         // A newer version must not lift an item out of a drop.
         boolean dropped = isDropped(name, again.getVersion());
         Change.Builder change = dropped ? deletion(old.change) : old.change.toWire().toBuilder();
@@ -730,7 +748,7 @@ public final class HomeState implements RangeState {
                         ? new Receipt(r.client(), r.stamp(), version, r.existed(), false, r.fields())
                         : r)
                 .toList();
-        if (WriteFence.markOf(row, forgotten) != null) {
+        if (batch.getDatesWrites() || WriteFence.markOf(row, forgotten) != null) {
             receipts = WriteFence.of(row, forgotten).marking(receipts, nextVersion(0));
         }
         HomeRow next = dropped

@@ -27,16 +27,21 @@ final class LayerClearing {
 
     private final long version;
     private final long receiptsUpTo;
+
+    /** The drop stops no write whose fence is later than this, so a later row must stay to do that. See {@link WriteFence}. */
+    private final long fencesUpTo;
+
     private final Changes changes;
     private final List<Kept> kept = new ArrayList<>();
 
     /** How many more rows are changed one by one. Below 0, the layer is culled. */
     private long singles;
 
-    LayerClearing(Cut cut, long homeItems, long forgotten, Changes changes) {
+    LayerClearing(Cut cut, boolean keepsFences, long homeItems, long forgotten, Changes changes) {
         this.prefix = LayerNames.prefix(cut.getDrop().getLayer());
         this.version = cut.getVersion();
         this.receiptsUpTo = Math.max(forgotten, LayerCuts.clearsReceiptsUpTo(cut));
+        this.fencesUpTo = keepsFences ? Math.max(forgotten, cut.getDrop().getStamp()) : Long.MAX_VALUE;
         this.changes = changes;
         this.singles = homeItems / RangeState.CULL_ONE_IN;
     }
@@ -57,6 +62,10 @@ final class LayerClearing {
             expiring += Long.signum(row.deadline());
         }
         List<HomeRow.Receipt> recent = row.receipts().isEmpty() ? List.of() : row.liveReceipts(receiptsUpTo, null);
+        if (recent.isEmpty() && row.version() > fencesUpTo) {
+            // That of a bulk insert. No client has the id 0, and the row goes when this expires.
+            recent = List.of(new HomeRow.Receipt(0, 0, row.version(), false, false));
+        }
         if (!recent.isEmpty()) {
             Kept left = new Kept(name.get(), new HomeRow(HomeRow.NOWHERE, row.version(), recent));
             kept.add(left);

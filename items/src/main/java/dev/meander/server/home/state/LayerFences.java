@@ -132,6 +132,15 @@ final class LayerFences {
         }
     }
 
+    /** A drop has deleted all that was written. */
+    void erased(String name) {
+        if (unlisted != 0) {
+            Layer layer = listed(name);
+            layer.deletes.addAll(layer.writes);
+            layer.deletes.addAll(rest.writes);
+        }
+    }
+
     private Layer listed(String name) {
         Layer layer = byName.get(name);
         if (layer == null) {

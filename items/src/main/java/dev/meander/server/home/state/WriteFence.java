@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * write passes too, which a long pipeline needs.
  *
  * <p>The row keeps this as its <em>mark</em>: a receipt with the connection's number inverted in place of a client, {@code began} in place
- * of a stamp, and a version of its own. Only gateways' writes leave one. Once anything newer is in the row, that version stands for
- * both.
+ * of a stamp, and a version of its own. Once anything newer is in the row, that version stands for both. So a gateway's write
+ * and a conflict
+ * always leave a mark, and any other write only if its version is {@linkplain #PROMPT_MICROS not about its beginning}.
+ *
+ * <p>Whatever erases rows, be it a delete, an expiry or a drop, hands their beginnings to {@link LayerFences}.
  *
  * <p>After a patch the mark also has {@link PartFences}, so that patches of different parts do not stop each other.
  *
@@ -34,6 +37,17 @@ import org.jspecify.annotations.Nullable;
  * still passes if {@link LayerFences} shows that no other caller has written the layer since, or has deleted in it.
  */
 record WriteFence(long caller, long began, PartFences parts) {
+    /** A version that is no further past its write's beginning stands for it. With the transit that a client allows, that is under 0.1 s. */
+    static final long PROMPT_MICROS = 20_000;
+
+    enum Verdict {
+        /** Nobody has passed it. */
+        IN_ORDER,
+        /** Another has, but it only adds, or sets other parts. */
+        HARMLESS,
+        REFUSED
+    }
+
     static final Failure OVERTAKEN = Wire.failure(
             Failure.Code.CONFLICT,
             Wire.OVERTAKEN,
@@ -66,7 +80,7 @@ record WriteFence(long caller, long began, PartFences parts) {
 
     /**
      * No saved write of the name, and no mark, has a later version. A conflict saves nothing. But without an item its receipt may have
-     * replaced that of its client's delete, which has left no other trace.
+     * replaced that of its client's delete, so there it counts, and leaves a mark to say otherwise.
      */
     private static long lastSaved(HomeRow row) {
         long newest = row.version();
@@ -83,21 +97,36 @@ record WriteFence(long caller, long began, PartFences parts) {
         return write.fence() != 0 && write.fence() < clock;
     }
 
-    boolean stops(WriteRecord write) {
-        return began > write.fence() && caller != write.caller();
+    /**
+     * For a write that {@link #hasWaited}. The row and its layer each err only on the safe side, so the word of either lets it pass.
+     *
+     * @param layerPassed what {@link LayerFences} says: of the layer's writes if the row has a place, and otherwise of its deletes
+     * @param dropPassed whether another caller has asked for a drop of the layer after the write's fence
+     */
+    Verdict judge(WriteRecord write, boolean exists, boolean layerPassed, boolean dropPassed, long forgotten) {
+        boolean rowPassed = began > write.fence() && caller != write.caller();
+        if (!dropPassed && !(rowPassed && layerPassed)) {
+            return Verdict.IN_ORDER;
+        }
+        return exists && (write.onlyAdds() || !parts.stop(write, forgotten)) ? Verdict.HARMLESS : Verdict.REFUSED;
+    }
+
+    /** Whether a row that is given this version would say too little without a mark. */
+    static boolean isLate(long began, long version) {
+        return version - began > PROMPT_MICROS;
     }
 
     /**
      * Once the write is saved.
      *
      * @param existed whether it has found an item
-     * @param overtaken it was saved all the same, since it only adds, or sets other parts than the later write
      */
-    WriteFence after(WriteRecord write, boolean existed, boolean overtaken, long forgotten) {
+    WriteFence after(WriteRecord write, boolean existed, Verdict verdict, long forgotten) {
+        boolean overtaken = verdict != Verdict.IN_ORDER;
         return new WriteFence(
                 overtaken ? 0 : write.caller(),
                 Math.max(began, write.began()),
-                existed
+                existed && write.caller() != 0
                         ? parts.after(write, this, overtaken && parts.stop(write, forgotten), forgotten)
                         : PartFences.NONE);
     }

@@ -47,8 +47,13 @@ final class HomeLeader {
      * @param granted the layers of its caller's grant; none for any other caller
      * @param deadlineNanos by then it must be answered, or its caller will doubt all its writes
      */
-    record Terms(Set<String> granted, long deadlineNanos) {
-        static final Terms NONE = new Terms(Set.of(), Long.MAX_VALUE);
+    record Terms(Set<String> granted, long deadlineNanos, long arrivedClock) {
+        static final Terms NONE = new Terms(Set.of(), Long.MAX_VALUE, 0);
+
+        /** By this server's clock, since a client's idea of it is behind by the delay of a reply. */
+        long began(Write write) {
+            return arrivedClock - Math.clamp(write.getWaitedMicros(), 0, arrivedClock);
+        }
     }
 
     record Request(ItemName name, Write write, Terms terms, Consumer<WriteResult> reply) {}

@@ -219,6 +219,7 @@ final class HomeLog {
         again.forEach(itemWrite -> batch.addAgain(itemWrite.place()));
         batch.setFresh(Iterables.all(writes, itemWrite -> itemWrite.fresh));
         batch.setNamesBases(true);
+        batch.setDatesWrites(home.services.version().current() >= Protocol.SINCE_0_8);
         batch.setRestatesDeadlines(home.state().hasExpiring());
         List<WriteRecord> records = new ArrayList<>(writes.size());
         for (ItemWrite itemWrite : writes) {

@@ -291,7 +291,7 @@ final class ItemWrite implements GroundCaller.Sender {
             }
             rewrite(ruledOut.build());
         }
-        record = WriteRecord.of(write(), name, cell, inspected);
+        record = WriteRecord.of(write(), name, cell, inspected, terms().began(write()));
         if (unmet || replaced == null || !home.indexes.entries.areKept(name)) {
             home.log.add(this);
             return;

@@ -101,7 +101,8 @@ public final class WriteService {
                 patienceNanos > 0 && patienceNanos < services.map().failover().stallNanos();
         long deadlineNanos =
                 caller.arrivedNanos() + Math.min(hurried ? patienceNanos : Long.MAX_VALUE, replies.dueNanos());
-        var terms = new HomeLeader.Terms(grantedLayers(request, caller), deadlineNanos);
+        var terms = new HomeLeader.Terms(
+                grantedLayers(request, caller), deadlineNanos, services.clock().at(caller.arrivedNanos()));
         Map<Integer, Runnable> handBacks = new LinkedHashMap<>();
         ItemName[] names = new ItemName[request.getWritesCount()];
         Arrays.setAll(names, i -> ItemName.of(request.getWrites(i).getName()));
@@ -140,7 +141,7 @@ public final class WriteService {
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
-            HomeLeader.Request one = new HomeLeader.Request(name, toLog(name, write, caller), terms, result -> {
+            HomeLeader.Request one = new HomeLeader.Request(name, toLog(name, write), terms, result -> {
                 room.leave(bytes);
                 if (!handBacks.isEmpty()) {
                     handBacks.remove(position);
@@ -162,19 +163,13 @@ public final class WriteService {
         outcomes.countDown();
     }
 
-    private Write toLog(ItemName name, Write write, Caller caller) {
-        if (write.getCaller() == 0 && write.getKey().isEmpty()) {
-            return write;
-        }
-        Write.Builder logged = write.toBuilder().clearKey().clearWaitedMicros();
-        if (write.getCaller() != 0) {
-            // By this server's clock, since a gateway's idea of it is behind by the delay of a reply.
-            logged.setBegan(services.clock().at(caller.arrivedNanos()) - Math.max(0, write.getWaitedMicros()));
-        }
-        if (!write.getKey().isEmpty()) {
-            logged.setKeyDigest(KeyReceipt.digest(name, write));
-        }
-        return logged.build();
+    private static Write toLog(ItemName name, Write write) {
+        return write.getKey().isEmpty()
+                ? write
+                : write.toBuilder()
+                        .clearKey()
+                        .setKeyDigest(KeyReceipt.digest(name, write))
+                        .build();
     }
 
     /** Has the cache misses of these names' rows overlap. */

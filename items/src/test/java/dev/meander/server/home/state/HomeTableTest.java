@@ -225,7 +225,7 @@ class HomeTableTest {
                 .setDrop(Drop.newBuilder().setLayer("a"))
                 .setVersion(version)
                 .build();
-        table.clear(new LayerClearing(cut, 1, version, new Changes()), new Changes());
+        table.clear(new LayerClearing(cut, false, 1, version, new Changes()), new Changes());
 
         table.splitOff(END - 1);
 

@@ -26,6 +26,7 @@ class PartFencesTest {
     }
 
     private static WriteRecord record(Write.Builder write) {
-        return WriteRecord.of(write.build(), ItemName.of("zones".getBytes(UTF_8), "z".getBytes(UTF_8)), 5, 0);
+        return WriteRecord.of(
+                write.build(), ItemName.of("zones".getBytes(UTF_8), "z".getBytes(UTF_8)), 5, 0, write.getBegan());
     }
 }
