@@ -95,7 +95,7 @@ class WriteRecordTest {
     }
 
     private static ByteString bytesOf(Write.Builder write) {
-        return WriteRecords.join(List.of(WriteRecord.of(write.build(), NAME, 5, 0, 0)));
+        return WriteRecords.join(List.of(WriteRecord.of(write.build(), NAME, 5, 0, write.getBegan())));
     }
 
     private static List<WriteRecord> read(ByteString records) {
