@@ -4,6 +4,7 @@ import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.meander.protocol.Link;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -35,6 +36,14 @@ final class WriteReplies {
 
     private static final WriteResult UNFINISHED = WriteResult.newBuilder()
             .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "its home has yet to finish it"))
+            .build();
+
+    /** Beside these, a reply has room for the most writes that a request may have, each with a small result. */
+    private static final int MAX_RESULT_BYTES = Link.MAX_MESSAGE_BYTES / 2;
+
+    /** The client repeats it, and gets its result from the receipt. */
+    private static final WriteResult NO_ROOM = WriteResult.newBuilder()
+            .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "the reply had no room for its result"))
             .build();
 
     private final Services services;
@@ -111,6 +120,7 @@ final class WriteReplies {
         private @Nullable BitSet unreported;
         private @Nullable Set<RangeHint> hinted;
         private int missing;
+        private int resultBytes;
         private boolean answered;
         private @Nullable Outcomes older;
         private @Nullable Outcomes newer;
@@ -125,11 +135,21 @@ final class WriteReplies {
 
         void set(int position, WriteResult result) {
             services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
-            results[position] = mayLackHint(result.getFailure()) ? withoutRepeatedHint(result) : result;
+            results[position] = fit(mayLackHint(result.getFailure()) ? withoutRepeatedHint(result) : result);
             countDown();
-            if (missing > 0 && tag != 0 && !result.hasFailure() && !answered) {
+            if (missing > 0 && tag != 0 && !results[position].hasFailure() && !answered) {
                 reportSoon(position);
             }
+        }
+
+        /** A conflict may name many zones, and an add gives its item's fields. */
+        private WriteResult fit(WriteResult result) {
+            int size = result.getSerializedSize();
+            if (resultBytes + size > MAX_RESULT_BYTES && size > NO_ROOM.getSerializedSize()) {
+                return NO_ROOM;
+            }
+            resultBytes += size;
+            return result;
         }
 
         void countDown() {
