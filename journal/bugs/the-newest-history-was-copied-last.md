@@ -10,7 +10,7 @@
 
 Holding the move until the history is copied, while another replica is away, was weighed and not built. A removed replica keeps its history, so waiting adds no copy of that. It only keeps the items on two disks for longer, and in this very case the range would have lost its majority.
 
-**What is left.** History whose disks are all lost before it is copied is gone. The cursor then expires once no range names those disks.
+**What is left.** History whose disks are all lost before it is copied is gone. Its cursors are `unavailable` while those disks may come back, and then expire.
 
 **Cost.** Up to three more entries of coverage, and three more requests, for each new replica.
 

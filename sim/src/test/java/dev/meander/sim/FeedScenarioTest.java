@@ -275,9 +275,9 @@ class FeedScenarioTest {
         assertThat(call(stage, lagging).changes()).hasSize(1);
     }
 
-    /** Sydney loses its majority with the two disks, and so goes on naming them. */
-    @Test
-    void disksThatAreNotMountedForAWhileEndNoCursor() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void disksThatAreNotMountedForAWhileEndNoCursor(boolean rangesNeedThem) {
         Stage stage = twoCities(40, 7, NO_MERGES);
         List<Machine> machines = stage.cluster.machines;
         List<Machine> unmounted = machines.subList(1, 3);
@@ -290,7 +290,13 @@ class FeedScenarioTest {
         stage.cluster.network.setCensor(
                 message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
         stage.place(IN_PARIS, machines.subList(4, 7));
-        stage.place(IN_SYDNEY, machines.subList(0, 3));
+        if (rangesNeedThem) {
+            stage.place(IN_SYDNEY, machines.subList(0, 3));
+        } else {
+            unmounted.forEach(stage::isDrained);
+            stage.isDrained(machines.get(3));
+            stage.world.runFor(30 * SECONDS);
+        }
 
         Map<Machine, DiskImage> volumes = new LinkedHashMap<>();
         for (Machine machine : unmounted) {

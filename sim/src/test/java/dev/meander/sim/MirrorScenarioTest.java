@@ -415,7 +415,9 @@ class MirrorScenarioTest {
         Scene scene = Scene.of(1, Map.of());
         scene.grant(FLEET);
         scene.source.cluster.network.setCensor(message -> message.hasLocateReply()
-                ? Wire.failed(Failure.Code.UNAVAILABLE, "the home is down").build()
+                ? message.toBuilder()
+                        .setFailure(Wire.failure(Failure.Code.UNAVAILABLE, "the home is down"))
+                        .build()
                 : message);
         scene.world.runFor(10 * SECONDS);
         scene.grant();
@@ -450,7 +452,9 @@ class MirrorScenarioTest {
         }
         // The mirror is heard, but gets no further.
         scene.source.cluster.network.setCensor(message -> message.hasLocateReply()
-                ? Wire.failed(Failure.Code.UNAVAILABLE, "the home is down").build()
+                ? message.toBuilder()
+                        .setFailure(Wire.failure(Failure.Code.UNAVAILABLE, "the home is down"))
+                        .build()
                 : message);
         scene.world.runFor(20 * SECONDS);
         scene.standby.killMirrors();

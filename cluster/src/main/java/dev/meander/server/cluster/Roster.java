@@ -257,6 +257,15 @@ final class Roster {
                 .anyMatch(member -> holdsItsName(member.server) && hasReplicas(member));
     }
 
+    /** It may be a volume that was not mounted, with the only copy of some changes. Nobody needs those past their retention. */
+    private boolean isAwaitedForHistory(Member replaced, long now) {
+        long retentionMillis = host.config().settings().get(Setting.HISTORY_RETENTION_MS);
+        return (now - replaced.steadyNanos) / Timing.MILLI < retentionMillis
+                && inOrder.stream()
+                        .anyMatch(
+                                member -> isUp(member, now) && member.historySources.contains(replaced.server.getId()));
+    }
+
     private Stream<Member> runningSources(Member member) {
         return member.historySources.stream()
                 .map(members::get)
@@ -310,7 +319,9 @@ final class Roster {
         for (Member member : inOrder) {
             Server.State state = member.server.getState();
             long id = member.server.getId();
-            boolean left = (state == Server.State.REPLACED && !mayGetItsNameBack(member, now))
+            boolean left = (state == Server.State.REPLACED
+                            && !mayGetItsNameBack(member, now)
+                            && !isAwaitedForHistory(member, now))
                     || (state == Server.State.DRAINING
                             && now - member.heardNanos > drainedNanos
                             && !isHistorySource(member.server));
