@@ -54,6 +54,7 @@ public final class StandbyDrill {
         meddler.stop();
         nemesis.repairAll();
         if (sourceIsSound) {
+            region.acceptRecoveryOfSource();
             region.catchUp();
         } else if (!region.isStandby()) {
             region.stop();

@@ -83,6 +83,17 @@ public final class StandbyRegion {
         return calls.ended();
     }
 
+    /** A recovery of the source ends its mirrors. This starts another, as an operator would who accepts the loss. */
+    public void acceptRecoveryOfSource() {
+        long epoch = source.running().stream()
+                .mapToLong(machine -> machine.host().map().lastRecovery())
+                .max()
+                .orElse(0);
+        if (epoch != 0) {
+            var _ = startMirror(epoch);
+        }
+    }
+
     private AsyncClient connect(SimCluster to, SimLoop loop) {
         ClientOptions options = ClientOptions.of(
                 to.machines.stream().map(machine -> machine.computer.address()).toList());

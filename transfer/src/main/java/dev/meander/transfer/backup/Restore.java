@@ -1,6 +1,7 @@
 package dev.meander.transfer.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.meander.transfer.Definitions.lacking;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
@@ -22,13 +23,11 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -200,12 +199,6 @@ public final class Restore {
             }
             return added;
         }
-    }
-
-    private static List<AccessGrant> lacking(List<AccessGrant> grants, AccessTable table) {
-        Set<String> names =
-                AccessGrants.all(table).stream().map(AccessGrant::getName).collect(Collectors.toSet());
-        return grants.stream().filter(grant -> !names.contains(grant.getName())).toList();
     }
 
     private boolean isOwn(int part) {
