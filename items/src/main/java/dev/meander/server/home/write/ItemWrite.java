@@ -334,7 +334,7 @@ final class ItemWrite implements GroundCaller.Sender {
             }
             Failure failure = refusal == null && from != null && leaves ? home.ground.admitDeparture(from) : refusal;
             if (failure == null && home.isCurrent() && Outlines.isMarked(write().getAttributes())) {
-                home.shapes.checkCover(write(), ofCover -> {
+                home.shapes.checkCover(write(), () -> handedBack == earlier, ofCover -> {
                     if (handedBack == earlier) {
                         goOn(ofCover, () -> awaitRoom(to, from));
                     }

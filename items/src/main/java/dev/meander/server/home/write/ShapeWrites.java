@@ -65,7 +65,7 @@ final class ShapeWrites {
      * Refuses an outline that is no polygon, and then does as {@link GroundCaller#check}, for every range that it may reach. A restore
      * or a mirror copies what has been saved, even if a server of 0.7.0 did that unchecked.
      */
-    void checkCover(Write write, Consumer<@Nullable Failure> verdict) {
+    void checkCover(Write write, BooleanSupplier isWaiting, Consumer<@Nullable Failure> verdict) {
         ByteString value = write.getValue();
         ByteString outline = value.substring(value.size() - Outlines.length(write.getAttributes()));
         if (outline.isEmpty()) {
@@ -73,7 +73,7 @@ final class ShapeWrites {
         } else if (write.getRestore() != 0) {
             checkGround(outline, verdict);
         } else {
-            tilings.check(outline, isCurrent, fault -> {
+            tilings.check(outline, () -> isCurrent.getAsBoolean() && isWaiting.getAsBoolean(), fault -> {
                 if (fault != null) {
                     verdict.accept(Wire.failure(Failure.Code.INVALID, fault));
                 } else if (isCurrent.getAsBoolean()) {
