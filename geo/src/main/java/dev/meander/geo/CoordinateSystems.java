@@ -35,6 +35,8 @@ public final class CoordinateSystems {
     private CoordinateSystems() {}
 
     /**
+     * False for whatever it does not know.
+     *
      * @param declared a name, a code, a PROJ string or well-known text; or JSON as maps and lists: PROJJSON, the {@code crs} of GeoJSON
      *     before RFC 7946, or ArcGIS's {@code spatialReference}
      */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.locationtech.jts.algorithm.Area;
 import org.locationtech.jts.algorithm.PointLocation;
@@ -45,7 +44,7 @@ final class ArcGisRings {
                 .sorted(Comparator.comparingDouble(Ring::area).reversed())
                 .toList();
         List<List<List<Position>>> parts = new ArrayList<>();
-        Map<Ring, List<List<Position>>> byOuterRing = new IdentityHashMap<>();
+        IdentityHashMap<Ring, List<List<Position>>> byOuterRing = new IdentityHashMap<>();
         for (int i = 0; i < largestFirst.size(); i++) {
             Ring ring = largestFirst.get(i);
             List<List<Position>> part = largestFirst.subList(0, i).reversed().stream()

@@ -48,9 +48,6 @@ final class GeoParquetWriter implements ItemWriter {
     /** The column with the well-known text of each shape that {@code geometry} does not have as it was given. No field has such a name. */
     static final String AS_GIVEN = "geometry as given";
 
-    private static final String GEO = """
-            {"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":[]%s}}}""";
-
     /** What is held in memory, and what a reader can skip or hand to a thread. */
     private static final long ROW_GROUP_BYTES = 16 << 20;
 
@@ -76,7 +73,8 @@ final class GeoParquetWriter implements ItemWriter {
         }
         schema = fields.named("items");
         // Points have no edges, and some readers warn of spherical ones.
-        String geo = GEO.formatted(hasShapes ? ",\"edges\":\"spherical\"" : "");
+        String geo = """
+            {"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":[]%s}}}""".formatted(hasShapes ? ",\"edges\":\"spherical\"" : "");
         String own = JsonValue.JSON.writeValueAsString(columns.types().keySet());
         try {
             file = ExampleParquetWriter.builder(new Sink(out))

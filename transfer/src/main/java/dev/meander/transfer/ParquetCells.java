@@ -47,10 +47,10 @@ final class ParquetCells {
     private static final Pattern PERIOD = Pattern.compile("period\\[(.+)]");
 
     /** By column: how to write the numbers that only pandas' metadata explains. Bare, they would pass for seconds or counts. */
-    private final Map<Type, LongFunction<String>> ofPandas = new IdentityHashMap<>();
+    private final IdentityHashMap<Type, LongFunction<String>> ofPandas = new IdentityHashMap<>();
 
     /** By column of timestamps with a zone. */
-    private final Map<Type, Integer> digits = new IdentityHashMap<>();
+    private final IdentityHashMap<Type, Integer> digits = new IdentityHashMap<>();
 
     ParquetCells(MessageType schema, Map<String, String> about, Supplier<Stream<ParquetPages>> groups) {
         for (JsonNode column :

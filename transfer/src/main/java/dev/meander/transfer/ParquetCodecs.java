@@ -31,7 +31,7 @@ final class ParquetCodecs implements AutoCloseable {
             case LZ4_RAW -> unpackBlock(new Lz4Decompressor(), packed, from, page);
             case LZ4 -> {
                 // Writers disagree about this codec, and Arrow too tries one reading after the other.
-                if (!unpackHadoopFrames(ByteBuffer.wrap(packed, from, length), page)) {
+                if (!unpackHadoopFrames(packed, from, page)) {
                     unpackBlock(new Lz4Decompressor(), packed, from, page);
                 }
             }
@@ -63,7 +63,8 @@ final class ParquetCodecs implements AutoCloseable {
     }
 
     /** Each frame is its unpacked length, and then blocks, each after its own length. False if the bytes are not so. */
-    private static boolean unpackHadoopFrames(ByteBuffer packed, byte[] page) {
+    private static boolean unpackHadoopFrames(byte[] bytes, int from, byte[] page) {
+        ByteBuffer packed = ByteBuffer.wrap(bytes).position(from);
         int filled = 0;
         while (packed.remaining() >= Integer.BYTES) {
             int end = filled + packed.getInt();
@@ -77,7 +78,7 @@ final class ParquetCodecs implements AutoCloseable {
                 }
                 try {
                     filled += new Lz4Decompressor()
-                            .decompress(packed.array(), packed.position(), length, page, filled, end - filled);
+                            .decompress(bytes, packed.position(), length, page, filled, end - filled);
                 } catch (MalformedInputException noBlock) {
                     return false;
                 }

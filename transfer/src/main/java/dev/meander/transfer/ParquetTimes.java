@@ -32,7 +32,7 @@ final class ParquetTimes {
 
     /** The fewest digits after the seconds that hold all of a column's timestamps. */
     static int digits(ColumnDescriptor column, TimeUnit unit, Stream<ParquetPages> groups) {
-        int most = digits(duration(1, unit).getNano());
+        int most = digits(duration(1, unit).toNanosPart());
         int digits = 0;
         for (Iterator<ParquetPages> rest = groups.iterator(); digits < most && rest.hasNext(); ) {
             PageReader pages = rest.next().getPageReader(column);
@@ -40,7 +40,7 @@ final class ParquetTimes {
             for (long left = pages.getTotalValueCount(); digits < most && left > 0; left--) {
                 if (values.getCurrentDefinitionLevel() == column.getMaxDefinitionLevel()) {
                     digits = Math.max(
-                            digits, digits(duration(values.getLong(), unit).getNano()));
+                            digits, digits(duration(values.getLong(), unit).toNanosPart()));
                 }
                 values.consume();
             }
@@ -59,10 +59,10 @@ final class ParquetTimes {
     /** It does not wrap: DuckDB has 24:00:00, and some writers store durations so. */
     static String clock(Duration time, int leastDigits) {
         Duration size = time.abs();
-        int digits = Math.max(leastDigits, digits(size.getNano()));
+        int digits = Math.max(leastDigits, digits(size.toNanosPart()));
         return (time.isNegative() ? "-" : "") + padded(size.toHours(), 2) + ":" + padded(size.toMinutesPart(), 2) + ":"
                 + padded(size.toSecondsPart(), 2)
-                + (digits == 0 ? "" : "." + padded(size.getNano(), 9).substring(0, digits));
+                + (digits == 0 ? "" : "." + padded(size.toNanosPart(), 9).substring(0, digits));
     }
 
     private static String padded(long number, int digits) {
