@@ -133,6 +133,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Home rows](home-rows.md) | A home's row takes 38 bytes, not 52. With columns, a copy takes 83 bytes beyond its id and value, not 154. |
 | [A hard limit on memory](memory-budget.md) | Room is reserved before each load, so a search no longer kills servers with small heaps. Loading whole ranges is safe and slow: a median of 545 ms. [Cold ground](cold-ground.md) replaced that. |
 | [Cold ground](cold-ground.md) | Ranges are cached in pages, still on the heap. A cold search takes about 6 reads and 1.1 to 1.5 ms of CPU, against some 50 µs in memory. |
+| [All that a replica holds](uncounted-memory.md) | Pieces and receipts count in a range's size, and may stay on the disk. Shapes beyond memory are put at 2,300 to 3,200 a second, where 0.7.0 fell to 200 and ended. |
 | [Homes larger than memory](cold-homes.md) | Homes are cached by the row: a cold move's median is 8.3 ms against 5.0 at 2,000 a second, but 60 against 5.3 at 10,000. |
 | [The garbage collector](collector.md) | ZGC ends the pauses of a full server: 1.6 ms at most, not 20. G1 has [since returned](cold-code.md), for its quicker start. Shenandoah was given up, since it corrupted the heap. |
 | [Who can read the files](file-modes.md) | Folders and files are made for their owner alone, whatever the umask, and a server closes an older folder as it starts. |

@@ -8,14 +8,15 @@
  * {@code memory.mb}:
  *
  * <ul>
- *   <li><b>Rows, the trees of their layers, the runs' indexes, a home's receipts and counts of layers:</b> What the
+ *   <li><b>Rows, pieces of shapes, the trees of their layers, the runs' indexes, a home's receipts and counts of layers:</b> What the
  *       others leave. <em>When spent:</em> The unused are evicted. A range that turns out to take twice the room set
  *       aside for it is not loaded until it gets more.
  *   <li><b>Notes of moves and deletes, for {@code notes.retention-ms}:</b> Three quarters of {@code memory.mb}, but at
  *       least 3/8 of the heap. <em>When spent:</em> Moves and deletes are refused as {@code overloaded}, except from
  *       ranges that have few notes.
  *   <li><b>Receipts of request keys:</b> A quarter of {@code memory.mb}. <em>When spent:</em> Writes with new keys are
- *       refused as {@code overloaded}.
+ *       refused as {@code overloaded}. A server that comes to hold more leaves them on the disk, but for those that its
+ *       leaders need, up to 1/4.
  *   <li><b>Applied entries, kept for replicas that lag:</b> A quarter of {@code memory.mb}, but at least 1/16 of the
  *       heap or 16 MiB. <em>When spent:</em> The replicas that lag most get snapshots.
  *   <li><b>Entries that wait to be synced or applied:</b> 1/16 of the heap, 256 MiB. <em>When spent:</em> A follower
@@ -43,6 +44,8 @@
  *   <li><b>Items that patches take to another range:</b> 1/32, 64 MiB at their homes, with as much again for items of
  *       up to 4 KiB; and the same at their old ground. <em>When spent:</em> The patches wait. One that waits over 4.5 s
  *       ends as {@code outcome_unknown}, and takes effect later.
+ *   <li><b>The old rows of shapes whose changes are being spread:</b> 1/64, 32 MiB, and as much again for rows of up to
+ *       4 KiB. <em>When spent:</em> Likewise.
  *   <li><b>Changed rows and the feed's records, until a checkpoint holds them:</b> 1/16, 96 MiB. <em>When spent:</em>
  *       Applying waits, and snapshots are refused.
  *   <li><b>Batches that wait for the log's sync:</b> 1/16, 128 MiB. <em>When spent:</em> Leaders refuse writes, and
@@ -59,6 +62,9 @@
  *       <em>When spent:</em> They are refused as {@code overloaded}.
  * </ul>
  *
+ * <p>A server tells its peers when its notes, receipts or pending changes are near their limits, and their leaders then refuse
+ * as its own do ({@code FullnessReports}).
+ *
  * <p>The second half of the limits on waiting entries, a leader's entries and patches' items is only for ranges that
  * hold little of them, so a range in trouble leaves room for the others. The control range is never held up by these.
  *
@@ -70,7 +76,7 @@
  * <p>These have no total of their own:
  *
  * <ul>
- *   <li><b>Entries that a follower has synced and that are not committed yet, and its homes' pending changes:</b> The
+ *   <li><b>Entries that a follower has synced and that are not committed yet:</b> The
  *       limits of their leaders' servers. With servers of different heaps, those may be larger than its own.
  *   <li><b>The rows that one entry or one drop needs:</b> One range, which is let in even if it does not fit.
  *   <li><b>The request or entry that a pending change came in, once its write has been answered as in doubt:</b> What

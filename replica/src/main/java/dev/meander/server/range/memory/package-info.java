@@ -13,6 +13,8 @@
  *       {@code ground.PageReads}, {@code PartialReads}).
  *   <li><b>A log entry names absent keys.</b> That range applies nothing until their blocks have been read
  *       ({@code GroundState.prepare}).
+ *   <li><b>An entry or a lookup needs pieces of shapes that are on the disk alone.</b> It waits while just those are read
+ *       ({@code shape.PieceReads}).
  *   <li><b>A range that is not in memory must split.</b> One pass over its stored rows samples them, and another counts
  *       each part ({@code ground.SplitSampler}).
  *   <li><b>Memory is short.</b> One CLOCK hand goes round all pages. It evicts those that are clean and unused, and
