@@ -6,8 +6,8 @@
 
 **Cause.** HTTP calls those methods idempotent. Nobody can tell a repeat without a key from a new write.
 
-**Fix.** Both clients send puts and deletes without keys by `POST /v1/batch`, name their drops, and keep batches under 1 MiB. A delete whose key a header would not keep, such as `"k "`, goes by batch too. The manual has settings for nginx, which a test reads from it. Sending keyed puts by batch as well was rejected: a batch waits in an overload, where a single write is refused at once.
+**Fix.** Both clients send puts and deletes without keys by `POST /v1/batch`, name their drops, and keep batches under 1 MiB. A delete whose key a header would not keep, such as `"k "`, goes by batch too. The manual has settings for nginx, which a test reads from it. Sending keyed puts by batch as well was rejected: a batch waits in an overload, where a single write is refused at once. A key alone is not enough either: if nginx's repeat of a saved put is refused, the caller hears only that. So a passing refusal of a `PUT` or `DELETE` with a `Server` or `Via` header, which no gateway sends, counts as a doubt.
 
-**Cost.** Without keys, a conflict's item takes a second request. One case remains under the defaults: nginx repeats a saved keyed put, and that repeat and all the client's own are refused. The caller then hears `unavailable`.
+**Cost.** Without keys, a conflict's item takes a second request. Behind any proxy, a put or delete that an outage refuses until the timeout ends as `outcome_unknown`.
 
 **Test.** `test_nginx.py`, with a real nginx, and TypeScript's test that no write without a key has such a method.

@@ -67,6 +67,12 @@ def test_a_proxys_reply_is_no_outcome(relay: Relay, layer: str, fault: str) -> N
         Client(relay.url, request_keys=False).patch(layer, "counter", add={"n": 1})
 
 
+def test_a_put_that_is_refused_through_a_proxy_may_be_its_repeat(relay: Relay, layer: str) -> None:
+    relay.script = ["refuse"]
+    with pytest.raises(OutcomeUnknown, match="overloaded"):
+        Client(relay.url, timeout_s=1).put(layer, "a", lat=10, lon=20)
+
+
 def test_a_wrong_path_ends_no_doubt(relay: Relay, layer: str) -> None:
     relay.script = ["lose", "no-path"]
     with pytest.raises(OutcomeUnknown):

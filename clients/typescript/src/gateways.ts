@@ -148,7 +148,7 @@ export class Attempts {
     try {
       const response = await this.#await(fetch(url, init), patienceMs + uploadMs, end);
       if (!response.ok || !response.body) {
-        throw this.#refusal(response, await this.#await(response.text(), patienceMs, end));
+        throw this.#refusal(method, response, await this.#await(response.text(), patienceMs, end));
       }
       const reader = (response.body as ReadableStream<Uint8Array>).getReader();
       const decoder = new TextDecoder();
@@ -207,9 +207,13 @@ export class Attempts {
     if (!this.terms.waitMs) this.gateways.answered = new Moment();
   }
 
-  #refusal({ status, headers }: Response, text: string): MeanderError {
+  #refusal(method: string, { status, headers }: Response, text: string): MeanderError {
     const reply = parseObject(text);
-    const error = isErrorReply(reply, status) && headers.has("X-Request-Id") ? errorOf(reply) : this.#foreign(status);
+    let error = isErrorReply(reply, status) && headers.has("X-Request-Id") ? errorOf(reply) : this.#foreign(status);
+    // Only a proxy names itself, and it may have sent a PUT or DELETE to another gateway first.
+    if (error.isTransient && (headers.has("Server") || headers.has("Via")) && ["PUT", "DELETE"].includes(method)) {
+      error = this.#lost(`${error.message}, though a proxy may have sent it elsewhere before`, true);
+    }
     error.retryAfterS = Number(headers.get("Retry-After")) || 0;
     if (!error.isTransient) this.#answered();
     return error;

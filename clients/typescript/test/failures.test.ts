@@ -74,6 +74,11 @@ test("a proxy's reply is no outcome, and a wrong path ends no doubt", async () =
   await assert.rejects(app.patch(layer, "counter", ADD), { code: "outcome_unknown" });
 });
 
+test("a put that is refused through a proxy may be its repeat", async () => {
+  const app = new Client(url, { fetch: relay(["refuse"]), timeoutMs: 1000 });
+  await assert.rejects(app.put("bikes", "a", { lat: 10, lon: 20 }), { code: "outcome_unknown" });
+});
+
 test("a redirect is no success", async (context) => {
   const layer = await newCounter();
   const proxy = createServer((request, reply) => reply.writeHead(303, { Location: url + request.url }).end());

@@ -47,7 +47,7 @@ export const FOREIGN: Record<string, [number, string]> = {
 /** Does to each request what the next word of the script says, and then passes all on. */
 export function relay(script: string[], afterLoss?: () => unknown): typeof fetch {
   const failure = (code: string): object => ({ error: { code, message: `${code} by the relay` } });
-  const headers = { "X-Request-Id": "relay", "Retry-After": "1" };
+  const headers = { "X-Request-Id": "relay", "Retry-After": "1", Server: "relay" };
   return async (url, init) => {
     const action = script.shift() ?? "pass";
     if (action === "refuse") return Response.json(failure("overloaded"), { status: 429, headers });

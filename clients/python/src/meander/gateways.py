@@ -176,6 +176,10 @@ def _refusal(response: httpx.Response, changes: bool) -> MeanderError:
             response.status_code in STATUSES.get(code, ()) and "X-Request-Id" in response.headers
         ):
             error = error_of(reply)
+            # Only a proxy names itself, and it may have sent a PUT or DELETE to another gateway first.
+            proxied = "Server" in response.headers or "Via" in response.headers
+            if error.is_transient and proxied and response.request.method in ("PUT", "DELETE"):
+                error = _lost(f"{error}, though a proxy may have sent it elsewhere before", changes)
         case _:
             error = _foreign(response, changes)
     seconds = response.headers.get("Retry-After", "")
