@@ -190,7 +190,8 @@ class SourceConnectorTest {
     private static Geometry longestOutline() {
         return Geometries.polygons(IntStream.range(0, 32_000 / 3)
                 .mapToObj(i -> {
-                    double lat = -10 - i / 100 * Math.PI / 1000;
+                    int row = i / 100;
+                    double lat = -10 - row * Math.PI / 1000;
                     double lon = -100 - i % 100 * Math.PI / 1000;
                     double side = Math.E / 1000;
                     return List.of(List.of(
