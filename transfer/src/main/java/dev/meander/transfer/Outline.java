@@ -23,7 +23,8 @@ import org.locationtech.jts.geom.Polygonal;
 record Outline(List<List<List<Position>>> parts, boolean multiple, boolean hasHeights) {
     static final String WHAT_ITEMS_ARE = ", and an item is a single point, a Polygon or a MultiPolygon";
     static final String KEEP_POLYGONS =
-            "; ogr2ogr -makevalid -nlt MULTIPOLYGON keeps only the polygons of a collection, and straightens curves";
+            "; to keep only the polygons of a collection, convert the file with ogr2ogr -dialect sqlite"
+                    + " -sql 'SELECT id, CollectionExtract(geometry, 3) FROM LAYER'";
 
     private static final List<Position> WHOLE_MAP = List.of(
             new Position(-90, -180),

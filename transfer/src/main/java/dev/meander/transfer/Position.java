@@ -237,6 +237,8 @@ record Position(
                         ? "the position is empty"
                         : "the position " + Columns.quote(text)
                                 + " is not one point in degrees, such as POINT (13.4 52.5), nor a polygon"
-                                + (text.matches("(?is).{0,30}(?:curve|surface).*") ? Outline.KEEP_POLYGONS : ""));
+                                + (text.matches("(?is).{0,30}(?:curve|surface).*")
+                                        ? "; ogr2ogr -nlt MULTIPOLYGON straightens curves"
+                                        : ""));
     }
 }
