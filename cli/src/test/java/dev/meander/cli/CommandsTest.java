@@ -85,9 +85,9 @@ class CommandsTest {
         Path outline = Files.writeString(
                 dir.resolve("outline"), "{\"type\":\"Polygon\",\"coordinates\":[[[2,48],[3,48],[3,49],[2,48]]]}");
         in("zones", "put", "z", "--geometry", outline, "-f", "n=1").ok();
-        in("shops", "put", "s", "1.5", "2.5").ok();
-        in("shops", "patch", "s", "--geometry", outline).ok();
-        assertThat(in("shops", "get", "s", "--json").ok().out()).contains("\"lat\":1.5");
+        in("kiosks", "put", "s", "1.5", "2.5").ok();
+        in("kiosks", "patch", "s", "--geometry", outline).ok();
+        assertThat(in("kiosks", "get", "s", "--json").ok().out()).contains("\"lat\":1.5");
         assertThat(in("zones", "containing", 48.1, 2.9).ok().out()).isEqualTo("zones\tz\t\t{\"n\":1}\n");
         in("parked", "put", "b", 48.1, 2.9, "--outside", "zones").exits(Exit.CONFLICT, "such as z");
 

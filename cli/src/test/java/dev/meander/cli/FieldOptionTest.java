@@ -14,7 +14,7 @@ class FieldOptionTest {
     @Test
     void aTextBecomesTheSameFieldAsInAnImport(@TempDir Path dir) throws IOException {
         List<String> texts =
-                List.of("+4917612345678", "12E3", "1234e56", "007", "12345678901234567890123", "True", "-2.5", "1.5e3");
+                List.of("+4917612345678", "12E3", "1234e56", "007", "0.1234567890123456789", "True", "-2.5", "1.5e3");
         List<String> names = List.of("a", "b", "c", "d", "e", "f", "g", "h");
         Path table = Files.writeString(
                 dir.resolve("a.csv"),
