@@ -10,4 +10,4 @@
 
 **Cost.** Such a change may get 503 in a failover. A caller that gives up within a second, without the gateway seeing it, is not protected.
 
-**Test.** `LateRequestScenarioTest.itLiftsNoProtection` and `itNeitherRemovesAnIndexNorBringsOneBack`, and the mutation `late-change`.
+**Test.** `LateRequestScenarioTest.itLiftsNoProtection` and `itNeitherRemovesAnIndexNorBringsOneBack`, and the mutation `late-change`. `oneThatWasGivenUpWithinASecondLiftsNoProtection` is expected to fail.

@@ -12,6 +12,7 @@ import dev.meander.client.Write;
 import dev.meander.protocol.LayerNames;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
+import dev.meander.testkit.KnownIssue;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,21 @@ class LateRequestScenarioTest {
         assertThat(failureOf(late.setProtected("bikes", false))).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(await(late.setProtected("bikes", true))).isTrue();
         assertThat(await(client.isProtected("bikes"))).isTrue();
+    }
+
+    @Test
+    void oneThatWasGivenUpWithinASecondLiftsNoProtection() {
+        await(client.setProtected("bikes", true));
+        SentAt sent = new SentAt(gateway.loop.nanos());
+        stage.world.runFor(SECONDS / 4);
+        await(client.setProtected("bikes", true));
+        await(gateway.client.onBehalfOf(sent).setProtected("bikes", false).exceptionally(_ -> true));
+
+        KnownIssue.shows(
+                "the protection",
+                () -> assertThat(await(client.isProtected("bikes")))
+                        .as("the protection")
+                        .isTrue());
     }
 
     @Test
