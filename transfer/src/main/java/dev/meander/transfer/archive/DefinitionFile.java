@@ -58,7 +58,7 @@ public final class DefinitionFile {
         this.catalog = catalog;
     }
 
-    /** @throws IllegalArgumentException if it is missing, damaged or of another cluster */
+    /** With those that were lost. Throws {@link IllegalArgumentException} if the file is missing, damaged or of another cluster. */
     public Definitions read() throws IOException {
         load();
         return body.definitions.and(lost());
