@@ -30,6 +30,8 @@ Entries say whether they are of the new kind, so all this begins with cluster ve
 | A Java client's conflict counted as a write once its item was missing. We first marked only conflicts on missing items. Four events showed a drop making the item missing afterwards. | Every conflict leaves a mark. |
 | A delete at first handed its row's beginning over under its own caller's name. That refused a pipeline for its own earlier write. | Each goes under its own caller's. |
 
+With that test passing, the first case still showed on real processes, 5 times in 80. A layer's own home logs a drop's steps by another path than the others, and that one did not set the new flag. The model applies entries, and so cannot see who makes them.
+
 The stamp would have been a beginning that costs nothing. But it is too low after a client's machine has stood still, and a beginning that is too low lets an old write through. For the same reason a client's own idea of when it sent a request cannot replace turning it back.
 
 ## Cost
@@ -49,4 +51,4 @@ A row keeps one beginning. With four events, a pipeline can be refused for its o
 
 ## Test
 
-`WriteFenceModelTest`, and `WriteFenceScenarioTest.aJavaClientsWriteThatAFailureHoldsUpStopsNoLaterOne`.
+`WriteFenceModelTest`, and `WriteFenceScenarioTest.aJavaClientsWriteThatAFailureHoldsUpStopsNoLaterOne` and `aWriteThatADropHasDeletedStillStopsAnOlderOne`.

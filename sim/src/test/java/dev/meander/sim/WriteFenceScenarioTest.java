@@ -9,6 +9,8 @@ import dev.meander.client.AsyncClient;
 import dev.meander.client.Item;
 import dev.meander.client.RequestSource;
 import dev.meander.client.Write;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
@@ -104,6 +106,39 @@ class WriteFenceScenarioTest {
         slow.loop.resume();
 
         assertThat(caller.call("ZREM bikes old").getFirst()).matches(OVERTAKEN);
+    }
+
+    /** One slow server holds the drop up, so that the later puts come between its stamp and the closing of their homes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteThatADropHasDeletedStillStopsAnOlderOne(boolean inTheLayersOwnHome) {
+        Key ownKey = LayerNames.homeKey("bikes");
+        Span ownHome = Wire.span(stage.cluster.rangeOf(ownKey));
+        Name name = IntStream.range(100, 10_000)
+                .mapToObj(Stage::bike)
+                .filter(each -> ownHome.contains(each.stored().homeKey()) == inTheLayersOwnHome)
+                .findFirst()
+                .orElseThrow();
+        Machine own = stage.leader(ownKey);
+        Machine far = stage.cluster.machines.stream()
+                .filter(machine -> !machine.equals(own))
+                .findFirst()
+                .orElseThrow();
+        stage.lead(name.stored().homeKey(), own);
+        stage.lead(new Key(Geo.cell(60, 60), 0), far);
+        stage.await(stage.client.client.write(Write.put("bikes", name.id(), 2, 2, new byte[0])));
+        caller.call("GEOADD bikes 1 1 " + name.id());
+        stage.cluster.network.lag(far.computer, 50 * MILLIS);
+        var drop = stage.client.client.dropLayer("bikes");
+        slow.loop.pause();
+        stage.world.runFor(130 * MILLIS);
+        stage.await(stage.client.client.write(Write.put("bikes", name.id(), 2, 2, new byte[0])));
+        stage.await(drop);
+        assertThat(get(name.id())).isEmpty();
+        stage.cluster.network.lag(far.computer, -50 * MILLIS);
+        slow.loop.resume();
+
+        assertThat(caller.call("GEOADD bikes 3 3 " + name.id()).getFirst()).matches(OVERTAKEN);
     }
 
     /** The steps that close the other homes are lost until the later write has been saved in one of those. */

@@ -120,6 +120,7 @@ record LayerHome(
             return;
         }
         Runnable lost = () -> failed.accept(replica.notLeader());
+        step.setKeepsFences(services.version().current() >= Protocol.SINCE_0_8);
         if (!leader.propose(
                 Command.newBuilder().setDrop(step).build(),
                 result -> taken.accept((DropStepReply) requireNonNull(result)),
