@@ -10,6 +10,7 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
+import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.server.home.state.KeySegment;
@@ -314,6 +315,31 @@ class RequestKeyScenarioTest {
         assertThat(first(Write.patch("lockers", "l0").add("taken", 0)).fields()).containsEntry("taken", 2.0);
         stage.world.runFor(120 * SECONDS);
         assertThat(repeat(booking(0, "new")).fields()).containsEntry("taken", 3.0);
+    }
+
+    @Test
+    void anOutageOfItsGroundDoesNotUseUpAKey() {
+        use(new Stage(1, 6, Map.of("keys.retention-ms", "10000")));
+        DropScenarios.withoutPlanner(stage);
+        List<Machine> sound = stage.cluster.machines.subList(0, 3);
+        List<Machine> doomed = stage.cluster.machines.subList(3, 6);
+        stage.placeHomes(sound);
+        stage.place(Key.CONTROL, sound);
+        stage.place(new Key(Geo.cell(1, 2), 0), doomed);
+        stage.leadNothingBesideThePlanner();
+        stage.lead(new Key(Geo.cell(1, 2), 0), doomed.getFirst());
+        first(booking(1, "earlier"));
+        first(Write.delete("lockers", "l1"));
+
+        List<Runnable> thaws = doomed.stream().limit(2).map(Machine::pause).toList();
+        // Its locker is new, so it is logged without a look at the ground.
+        var lost = stage.client.client.write(booking(1, "k"));
+        stage.world.runFor(90 * SECONDS);
+        assertThat(lost.exceptionNow()).hasMessageContaining("may or may not");
+        thaws.forEach(Runnable::run);
+        stage.world.runFor(8 * SECONDS);
+
+        assertThat(repeat(booking(1, "k")).replayed()).isTrue();
     }
 
     private void assertReplayed(List<Write> writes, List<Outcome> outcomes) {

@@ -70,6 +70,11 @@ final class KeyedWrites {
     /** The last that it has proposed. */
     private int proposedPeriod;
 
+    /** The last period whose time has been up, and the highest version then. */
+    private int endingPeriod = -1;
+
+    private long endingVersion;
+
     /** See {@link KeyRoom#take}. */
     double fullestShare;
 
@@ -134,11 +139,21 @@ final class KeyedWrites {
                         services.counters(), WRITES_KEYS_FULL, "the server has no room for more request keys");
     }
 
-    /** Whether the next period is to be logged. */
+    /**
+     * Whether the next period is to be logged. One lasts until the ground has followed its writes. Until then no repeat of those can
+     * be answered, and so their receipts must not age.
+     */
     boolean isPeriodOver() {
         KeyReceipts keys = state.get().keys();
-        return keys.notePeriod(services.loop().nanos()) >= KeyReceipts.PERIOD_NANOS * Clocks.DRIFT
-                && proposedPeriod <= keys.period();
+        if (keys.notePeriod(services.loop().nanos()) < KeyReceipts.PERIOD_NANOS * Clocks.DRIFT
+                || proposedPeriod > keys.period()) {
+            return false;
+        }
+        if (endingPeriod != keys.period()) {
+            endingPeriod = keys.period();
+            endingVersion = state.get().highestVersion();
+        }
+        return state.get().settledVersion() >= endingVersion;
     }
 
     void addTo(HomeBatch.Builder batch) {
