@@ -160,10 +160,15 @@ final class Subscription {
             queue.flush();
             queue.leaveRoom();
             countMemory();
-        } else if (goal == 0 && nowNanos - queue.lastPageNanos() > QUIET_NANOS) {
+        } else if ((goal == 0 || isCatchingUp()) && nowNanos - queue.lastPageNanos() > QUIET_NANOS) {
             moveTo(time);
             queue.offerCursor(this::cursor);
         }
+    }
+
+    /** It has got past the cursor that it was given, and has nothing to list. */
+    private boolean isCatchingUp() {
+        return hadCursor && listing == null && time > resumed.getTime();
     }
 
     boolean isDrained() {

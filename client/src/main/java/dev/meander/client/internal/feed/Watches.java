@@ -8,6 +8,7 @@ import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.protocol.Loop;
 import dev.meander.wire.FeedPosition;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,6 +27,11 @@ public final class Watches implements SharedReader.Pool {
     private final Set<SharedReader> readers = new LinkedHashSet<>();
     private final Set<Subscription> suspended = new HashSet<>();
     private final EventQueue.Budget budget = new EventQueue.Budget();
+
+    /** The starts of the watches that wait their turn. One that ends leaves at once. */
+    private final Set<Runnable> line = new LinkedHashSet<>();
+
+    private boolean starting;
     private long nextStartNanos;
     private int count;
 
@@ -61,11 +67,30 @@ public final class Watches implements SharedReader.Pool {
                 newest,
                 pages);
         Runnable begin = () -> begin(scope, watch, position, subscribe);
-        long now = scope.cluster.loop.nanos();
-        nextStartNanos = Math.max(now, nextStartNanos + START_NANOS);
-        scope.cluster.loop.schedule(nextStartNanos - now, () -> {
+        Runnable start = () -> {
             scope.renew();
             new AwaitMap(scope, begin).resume();
+        };
+        line.add(start);
+        scope.onRelease(() -> line.remove(start));
+        if (!starting) {
+            nextStartNanos = Math.max(nextStartNanos, scope.cluster.loop.nanos());
+            startSoon(scope.cluster.loop);
+        }
+    }
+
+    private void startSoon(Loop loop) {
+        starting = true;
+        loop.schedule(Math.max(0, nextStartNanos - loop.nanos()), () -> {
+            for (long now = loop.nanos(); !line.isEmpty() && nextStartNanos <= now; nextStartNanos += START_NANOS) {
+                Runnable first = line.iterator().next();
+                line.remove(first);
+                first.run();
+            }
+            starting = false;
+            if (!line.isEmpty()) {
+                startSoon(loop);
+            }
         });
     }
 
