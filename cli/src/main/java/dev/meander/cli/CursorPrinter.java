@@ -84,6 +84,9 @@ final class CursorPrinter implements AutoCloseable {
     private synchronized void writeFile() {
         if (file != null && cursor != null) {
             try {
+                if (terminal.out() instanceof Terminal.Syncable printed) {
+                    printed.sync();
+                }
                 Durable.replace(file, (cursor + "\n").getBytes(UTF_8));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

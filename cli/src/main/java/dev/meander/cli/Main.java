@@ -16,9 +16,6 @@ import dev.meander.launch.Messages;
 import dev.meander.launch.PrepareCommand;
 import dev.meander.launch.ServerProcess;
 import dev.meander.protocol.Protocol;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -94,8 +91,8 @@ public final class Main {
 
     public static void main(String[] args) {
         forgetAddressesSoon();
-        BufferedOutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-        System.exit(run(new Terminal(System.in, out, System.err, Terminal.isWatched()), args));
+
+        System.exit(run(new Terminal(System.in, new StandardOutput(), System.err, Terminal.isWatched()), args));
     }
 
     /**
@@ -124,6 +121,7 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Double.class, Main::decimal)
                 .registerConverter(double.class, Main::decimal)
+                .registerConverter(Boolean.class, Main::truth)
                 .registerConverter(OffsetDateTime.class, Main::time)
                 .setOut(new PrintWriter(terminal.out(), true, UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, UTF_8))
@@ -173,6 +171,14 @@ public final class Main {
             throw new CommandLine.TypeConversionException("'" + text + "' is not a decimal number");
         }
         return number;
+    }
+
+    /** Picocli would take an empty text, as from a variable that is not set, for false. */
+    private static Boolean truth(String text) {
+        if (!text.matches("(?i)true|false")) {
+            throw new CommandLine.TypeConversionException("'" + text + "' is neither true nor false");
+        }
+        return Boolean.valueOf(text);
     }
 
     private static OffsetDateTime time(String text) {

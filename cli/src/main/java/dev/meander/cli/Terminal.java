@@ -24,6 +24,12 @@ import tools.jackson.databind.json.JsonMapper;
  * @param interactive whether a person is watching, so that lines may be redrawn and coloured
  */
 record Terminal(InputStream in, OutputStream out, PrintStream err, boolean interactive) {
+    /** An output that may be a file. */
+    interface Syncable {
+        /** What has been flushed then survives a loss of power. */
+        void sync() throws IOException;
+    }
+
     @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again without a terminal.
     static boolean isWatched() {
         Console console = System.console();
