@@ -10,11 +10,27 @@ import dev.meander.geo.Geometry;
 import dev.meander.geo.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeResultsScenarioTest {
     private static final byte[] NONE = {};
+
+    @Test
+    void theLargestValueLeavesRoomForTheLargestFilter() {
+        Stage stage = new Stage(1, 3, Map.of());
+        String owner = "o".repeat(60);
+        stage.await(
+                stage.client.client.write(Write.put("bikes", "b", 1, 1, NONE).fields(Map.of("owner", owner + 255))));
+        String filter = IntStream.range(0, 256)
+                .mapToObj(i -> "'" + owner + i + "'")
+                .collect(Collectors.joining(", ", "owner IN (", ")"));
+
+        Write write = Write.put("bikes", "b", 1, 1, new byte[1 << 20]).filter(filter);
+
+        assertThat(stage.await(stage.client.client.write(write)).saved()).isTrue();
+    }
 
     @Test
     void writesWhoseResultsFillSeveralRepliesEachGetTheirOwn() {

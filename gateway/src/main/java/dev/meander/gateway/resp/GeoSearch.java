@@ -190,6 +190,9 @@ final class GeoSearch {
             idBytes += row.idLength();
             last = query.count > 0 ? row.distanceMeters() : 0;
         }
+        if (query.count > 0 && matches.size() > MAX_MATCHES) {
+            trim(order());
+        }
         if (matches.size() > MAX_MATCHES) {
             throw new MeanderException(
                     ErrorCode.TOO_LARGE,

@@ -51,8 +51,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
 public final class WriteService {
-    /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
-    private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 8192;
+    /** Beside its value, a write has room for the most that its name, fields, conditions and key may each take. */
+    private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + (64 << 10);
 
     private static final Failure STAMP_AHEAD =
             Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
