@@ -58,7 +58,7 @@ class Write:
     op: Literal["put", "patch", "delete"]
     layer: str
     id: str
-    members: Mapping[str, Any]
+    options: Mapping[str, Any]
     """As a gateway reads them."""
 
     @classmethod
@@ -77,24 +77,24 @@ class Write:
 
     @property
     def key(self) -> str | None:
-        return self.members.get("key")
+        return self.options.get("key")
 
     def keyed(self, key: str | None) -> Self:
         """The key is for a write that has none of its own."""
-        return self if key is None or self.key is not None else replace(self, members={**self.members, "key": key})
+        return self if key is None or self.key is not None else replace(self, options={**self.options, "key": key})
 
     def in_batch(self) -> bytes:
-        return encode({**self.members, "op": self.op, "layer": self.layer, "id": self.id})
+        return encode({**self.options, "op": self.op, "layer": self.layer, "id": self.id})
 
     def request(self) -> Request | None:
         """None if it is only safe in a batch: proxies repeat a PUT or DELETE, and a header may not keep its key."""
         if self.op == "patch" or (self.op == "put" and self.key is not None):
-            return layer_request(self.op.upper(), "/items/-", "version", self.layer, {"id": self.id}, self.members)
+            return layer_request(self.op.upper(), "/items/-", "version", self.layer, {"id": self.id}, self.options)
         if self.key is None or not re.fullmatch("[!#-~]+", self.key):
             return None
         # A proxy may drop the body of a DELETE, and with it the conditions.
         request = layer_request(
-            "DELETE", "/items/-", "deleted", self.layer, {**self.members, "id": self.id, "key": None}
+            "DELETE", "/items/-", "deleted", self.layer, {**self.options, "id": self.id, "key": None}
         )
         return replace(request, headers={"Idempotency-Key": self.key})
 
