@@ -891,7 +891,7 @@ public final class GroundState implements RangeState {
             GroundIndex loaded = new GroundIndex();
             long newest;
 
-            /** Of the notes and pieces that it has read. */
+            // Of the notes and pieces that it has read.
             long besideRows;
 
             @Override

@@ -172,7 +172,6 @@ public final class Peers {
         Frames.writeApplied(range, reader, term, index, peer.frame);
     }
 
-    /** Only while {@link #hasFrames}. */
     public Stream stream(long node, boolean ground) {
         Peer peer = get(node);
         if (peer.homes == null || peer.ground == null) {
@@ -193,7 +192,7 @@ public final class Peers {
 
     public void send(Message message, Urgency urgency) {
         Peer peer = get(Ids.nodeOf(message.to));
-        PeerBatch.Builder batch = batch(peer, urgency);
+        batch(peer, urgency);
         Frames.write(message, peer.frame);
         peer.share(ticks);
         peer.hasVote |= message.type == RaftMessage.Type.VOTE || message.type == RaftMessage.Type.VOTE_REPLY;

@@ -127,7 +127,7 @@ public final class KeySegment {
             if (KeyReceipt.isRenumbering(all, at)
                     || (Key.home(leastHash).isBefore(span.end())
                             && !Key.home(leastHash | 0xFFFFFFFFL).isBefore(span.start()))) {
-                kept.put(all.array(), at, KeyReceipt.sizeAt(all, at));
+                kept.put(bytes().array(), at, KeyReceipt.sizeAt(all, at));
             }
         });
         KeySegment part = new KeySegment(storedAt, period, number, kept);
