@@ -11,6 +11,8 @@
 That is not enough: a server that is down must not stop writes, and then catches up with more than it can hold. So receipts may stay on the disk, with only their names and sizes in memory (`KeyResidency`). Expiry needs only the names. A split waits until they are read, and so does a new leader's first keyed write. Homes also split by their receipts, which bounds those reads. See [the design](../uncounted-memory.md).
 
 **Cost.** One small server limits the keyed writes and moves of all ranges that it holds. A start reads the receipts twice, and takes keyed writes a tick later.
-A leader loads no more than a quarter of its heap. In the folders that 0.7.0 left, with one large server stopped, the small one therefore refused some repeats as `overloaded`.
+A leader loads no more than a quarter of its heap, and past that refuses repeats too.
+
+The folders that 0.7.0 left started with their old heaps and all 75,248 adds. Of 100 keys, 26 were not replayed, which was first put down to that limit. But every leader had its receipts, and 0.7.0 had itself refused 28% of those writes.
 
 **Test.** `UnequalServersScenarioTest`. It does not reach the reports of bulky receipts and pending changes.
