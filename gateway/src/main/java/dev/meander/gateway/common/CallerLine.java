@@ -14,7 +14,7 @@ public final class CallerLine {
 
     private final Loop loop;
     private final ArrayDeque<Runnable> line = new ArrayDeque<>();
-    private final Runnable endShare = () -> sharing = false;
+
     private boolean sharing;
     private long shareEndsNanos;
     private boolean serving;
@@ -32,7 +32,7 @@ public final class CallerLine {
         if (!sharing) {
             sharing = true;
             shareEndsNanos = loop.nanos() + SHARE_NANOS;
-            loop.execute(endShare);
+            loop.execute(() -> sharing = false);
             return true;
         }
         return loop.nanos() < shareEndsNanos;
