@@ -16,7 +16,7 @@ class LargeCountTest {
         try (Rig rig = new Rig(1, Map.of())) {
             for (int first = 0; first < 1_020_000; first += 10_000) {
                 List<Write> writes = IntStream.range(first, first + 10_000)
-                        .mapToObj(i -> Write.put("many", "" + i, 1 + i % 1000 * 1e-4, 1 + i / 1000 * 1e-4, new byte[0]))
+                        .mapToObj(i -> Write.put("many", "" + i, 1 + i % 1000 * 1e-4, 1 + i * 1e-7, new byte[0]))
                         .toList();
                 assertThat(rig.client.async().load(writes).join()).allMatch(Outcome::saved);
             }

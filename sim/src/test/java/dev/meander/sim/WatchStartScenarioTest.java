@@ -29,7 +29,7 @@ class WatchStartScenarioTest {
         for (int round = 0; round < 3; round++) {
             List<Pages<WatchPage>> gone =
                     Stream.generate(() -> client.watch(STOLEN)).limit(3000).toList();
-            gone.forEach(Pages::next);
+            var _ = gone.stream().map(Pages::next).toList();
             stage.world.runFor(10 * MILLIS);
             gone.forEach(Pages::close);
         }

@@ -116,7 +116,12 @@ class WriteFenceModelTest {
         void play() {
             for (Event event : history) {
                 now += 1000 * MILLI;
-                long began = event.date.compareTo(Date.NOW) < 0 ? START + 200 * MILLI * event.date.ordinal() : now;
+                long began = switch (event.date) {
+                    case FIRST -> START;
+                    case SECOND -> START + 200 * MILLI;
+                    case THIRD -> START + 400 * MILLI;
+                    case NOW, PIPED -> now;
+                };
                 long fence = (event.date == Date.PIPED ? START : began) + PATIENCE;
                 if (event.kind == Kind.DROP
                         ? began <= lastCut
