@@ -25,8 +25,8 @@ class CursorPrinterTest {
             }
         }
 
-        try (CursorPrinter printer = new CursorPrinter(
-                new Terminal(InputStream.nullInputStream(), new Log(), System.err, false), file, "old")) {
+        Terminal terminal = new Terminal(InputStream.nullInputStream(), new Log(), System.err, false);
+        try (CursorPrinter printer = new CursorPrinter(terminal, file, "old")) {
             printer.print("put\n".getBytes(UTF_8), "new");
             printer.save("new");
         }
