@@ -40,6 +40,8 @@ It has neither pieces nor receipts. An entry gains a few tests of fields, a chec
 | 1 | 5.2, 5.0, 5.8 | 4.9, 5.6, 6.1 |
 | 16 | 3.7, 3.9, 3.9 | 3.4, 4.2, 4.7 |
 
+Three real servers on four shared cores took the peak mix at 6,000 a second, with 200,000 items. They used 484 µs of CPU an operation on 0.7.0. A build with this work, and other fixes of the same release, used 488 and 479. That is few and short runs, so it rules out only a large cost.
+
 ## What is left
 
 - A drop, and a recovery's rebuild, still need all pieces of a range in memory, and a range of shapes that overlap has no limit of size.
