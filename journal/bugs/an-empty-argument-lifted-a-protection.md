@@ -14,7 +14,7 @@ Picocli reads an empty text as false.
 
 ## Fix
 
-The command line has its own converter, which takes only true and false.
+The option is an enum of true and false. We first registered a converter for `Boolean`, and landed it without running its test. Picocli turns the empty text into "false" before it asks any converter.
 
 ## Cost
 

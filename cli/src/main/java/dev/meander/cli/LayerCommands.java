@@ -83,15 +83,21 @@ final class LayerCommands {
                 arity = "1",
                 paramLabel = "true|false",
                 description = "Refuse drops of the layer, or allow them again.")
-        private @Nullable Boolean wanted;
+        private @Nullable Truth wanted;
+
+        /** For a Boolean, picocli would take an empty text, as from a variable that is not set, for false. */
+        private enum Truth {
+            TRUE,
+            FALSE
+        }
 
         @Override
         public Integer call() {
             try (MeanderClient client = cluster.connect()) {
                 if (wanted != null) {
-                    client.setProtected(layer, wanted);
+                    client.setProtected(layer, wanted == Truth.TRUE);
                 }
-                boolean protects = wanted != null ? wanted : client.isProtected(layer);
+                boolean protects = wanted != null ? wanted == Truth.TRUE : client.isProtected(layer);
                 if (json) {
                     terminal().print(Json.policy(protects));
                 } else {

@@ -121,7 +121,6 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Double.class, Main::decimal)
                 .registerConverter(double.class, Main::decimal)
-                .registerConverter(Boolean.class, Main::truth)
                 .registerConverter(OffsetDateTime.class, Main::time)
                 .setOut(new PrintWriter(terminal.out(), true, UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, UTF_8))
@@ -171,14 +170,6 @@ public final class Main {
             throw new CommandLine.TypeConversionException("'" + text + "' is not a decimal number");
         }
         return number;
-    }
-
-    /** Picocli would take an empty text, as from a variable that is not set, for false. */
-    private static Boolean truth(String text) {
-        if (!text.matches("(?i)true|false")) {
-            throw new CommandLine.TypeConversionException("'" + text + "' is neither true nor false");
-        }
-        return Boolean.valueOf(text);
     }
 
     private static OffsetDateTime time(String text) {

@@ -178,7 +178,7 @@ class GrantsTest {
         as("read", "policy", "vans", "--protected=true").exits(Exit.UNAUTHORIZED, "write");
         as("vans", "policy", "secret").exits(Exit.UNAUTHORIZED, "secret");
         as("sweeper", "policy", "vans", "--protected=true").ok();
-        as("sweeper", "policy", "vans", "--protected", "").exits(Exit.INVALID, "neither true nor false");
+        as("sweeper", "policy", "vans", "--protected", "").exits(Exit.INVALID, "--protected");
         assertThat(as("vans", "policy", "vans", "--json").ok().out()).isEqualTo("{\"protected\":true}\n");
         as("sweeper", "drop", "vans").exits(Exit.CONFLICT, "protected");
         as("sweeper", "policy", "vans", "--protected=false").ok();

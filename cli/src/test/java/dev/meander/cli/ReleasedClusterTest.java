@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Six killed servers of a release, from {@code make-cluster-archive}. If they stop opening, change the code and never the archive. */
 @Timeout(180)
 @ParameterizedClass
-@ValueSource(strings = {"0.5.0", "0.6.0"})
+@ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0"})
 class ReleasedClusterTest {
     private static final int SERVERS = 6;
 

@@ -118,9 +118,10 @@ public record Principal(
                 : "the credentials \"" + name + "\" may not " + what;
     }
 
-    /** Whoever may drop a layer may protect it, and lift that. Whoever may read it may see its policy. */
+    /** Whoever may drop a layer may protect it, and lift that. Whoever may read it may see its policy. No name stands for all. */
     public @Nullable String whyNotPolicy(String layer, boolean changes) {
-        String noDrop = whyNot(Right.DROP, List.of(layer));
-        return changes || noDrop == null ? noDrop : whyNot(Right.READ, List.of(layer));
+        List<String> asked = layer.isEmpty() ? List.of() : List.of(layer);
+        String noDrop = whyNot(Right.DROP, asked);
+        return changes || noDrop == null ? noDrop : whyNot(Right.READ, asked);
     }
 }
