@@ -33,6 +33,9 @@ public final class GeoJson {
 
     private static final int SMALL_VALUES = 300;
 
+    /** As {@link #value} gives them. */
+    private static final Set<Object> NO_RADIUS = Set.of("null", "", 0.0);
+
     private static final Set<String> MEMBERS = Set.of("type", "coordinates", "geometry", "features", "id", "crs");
 
     /** What a vertex takes in memory once it is indexed. So does a circle, and each ring and polygon beyond its vertices. */
@@ -245,11 +248,16 @@ public final class GeoJson {
         if (numeric) {
             numericIds.add(id);
         }
+        Object given = feature.get("properties") instanceof Map<?, ?> properties ? properties.get("radius_m") : null;
         if (!(feature.get("geometry") instanceof Map<?, ?> shape && "Point".equals(shape.get("type")))) {
             add(feature.get("geometry"));
+            // A layer that also has points gives its polygons an empty radius.
+            if (given != null && !NO_RADIUS.contains(given)) {
+                throw invalid(
+                        "only a Point has a radius_m; leave it out of a polygon's properties, and buffer the polygon if it should be wider");
+            }
             fences.polygons(id, parts);
-        } else if (feature.get("properties") instanceof Map<?, ?> properties
-                && properties.get("radius_m") instanceof Double radius) {
+        } else if (given instanceof Double radius) {
             Position centre = position(Objects.requireNonNullElse(shape.get("coordinates"), ""));
             fences.circle(id, centre.lat(), centre.lon(), radius);
         } else {

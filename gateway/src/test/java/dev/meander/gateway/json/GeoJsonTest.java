@@ -51,6 +51,21 @@ class GeoJsonTest {
                 .hasMessageContaining("gaps");
     }
 
+    @Test
+    void aPolygonFenceHasNoRadius() {
+        String fence =
+                "{`type`:`FeatureCollection`,`features`:[{`type`:`Feature`,`id`:1,`properties`:{`radius_m`:SIZE},"
+                        + "`geometry`:{`type`:" + POLYGON + "}}]}";
+        for (String none : new String[] {"null", "0", "``"}) {
+            assertThat(GeoJson.fences(bytes(fence.replace("SIZE", none))).numericIds())
+                    .containsExactly("1");
+        }
+        for (String size : new String[] {"30", "-30", "`30`"}) {
+            assertThatThrownBy(() -> GeoJson.fences(bytes(fence.replace("SIZE", size))))
+                    .hasMessageContaining("feature 1: only a Point has a radius_m");
+        }
+    }
+
     private static byte[] bytes(String sample) {
         return sample.replace('`', '"').getBytes(UTF_8);
     }
