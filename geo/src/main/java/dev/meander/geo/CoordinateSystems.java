@@ -15,14 +15,17 @@ public final class CoordinateSystems {
     public static final String FOREIGN = " names a system of coordinates other than WGS 84 degrees;"
             + " convert the file first, as with ogr2ogr -t_srs EPSG:4326";
 
-    /** EPSG's codes for two and three dimensions, and with heights above the geoid. */
-    private static final String CODES = "(?:4326|4979|9518|9705|9707)";
+    /** A pattern of EPSG's codes: for two and three dimensions, with heights above the geoid, and then of each realization. */
+    public static final String CODES =
+            "(?:4326|4979|9518|9705|9707|765[79]|766[135]|7816|8888|905[3-7]|975[45]|1060[56])";
 
     private static final Pattern NAME =
-            Pattern.compile("(?i)(?:(?<!to)wgs|crs|geodetic system)[\\W_]?(?:19)?84|\\b" + CODES + "\\b");
+            Pattern.compile("(?i)(?:(?<!to)wgs|crs|geodetic[ _]system)[\\W_]?(?:19)?84|\\b(?:epsg_?)?" + CODES + "\\b");
 
-    /** What makes another system of a name that also mentions WGS 84. */
-    private static final Pattern DERIVED = Pattern.compile("(?i)utm|mercator|stereographic|ease-grid|based on"
+    /** What makes another system of a name that also mentions WGS 84. EPSG puts a projection after a slash, and Esri after the year. */
+    private static final Pattern DERIVED = Pattern.compile("(?i)utm|mercator|stereographic|ease-grid|based[ _]on[ _]wgs"
+            + "|wgs 84 / (?!.*(?:egm|geog|\\blat|\\blong?\\b|degree|gps|crs|wgs|" + CODES
+            + "))|\\bwgs_1984_(?!\\(|g\\d|transit|3d|ensemble)"
             + "|\\+(?:pm|axis|nadgrids)=|\\+proj=(?!long?lat|latlon)|\\+ellps=(?!wgs84)|\\+towgs84=[0,.]*+[-1-9]");
 
     private static final Pattern EPSG = Pattern.compile("(?i)epsg\\W++(?:\\d{1,2}(?:\\.\\d++)*+[:/])?+(\\d++)");
@@ -50,7 +53,7 @@ public final class CoordinateSystems {
             case "BoundCRS" -> isWgs84(crs.get("source_crs"));
             case "GeographicCRS" -> isGeographicWgs84(crs);
             case "ProjectedCRS", "GeodeticCRS", "DerivedGeographicCRS", "EngineeringCRS" -> false;
-            default -> namesWgs84(words(crs));
+            default -> namesWgs84(words(crs) + (crs.get("proj") instanceof String kind ? " +proj=" + kind : ""));
         };
     }
 

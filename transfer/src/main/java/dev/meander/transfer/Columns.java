@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Columns {
     private static final int MAX_QUOTED = 30;
     private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]");
-    /** How programs write a cell without a geometry. */
-    private static final Pattern MISSING = Pattern.compile("(?i)\\s*+(?:null|none|nan?|n/a|<na>|\\\\N|-)?\\s*+");
+    /** How programs write a cell without a geometry. An empty collection is of no kind, as text or as binary. */
+    private static final Pattern MISSING = Pattern.compile(
+            "(?i)\\s*+(?:null|none|nan?|n/a|<na>|\\\\N|-" + "|GEOMETRYCOLLECTION EMPTY|010700000000000000)?\\s*+");
 
     private static final CharMatcher LETTERS_AND_DIGITS =
             CharMatcher.forPredicate(Character::isLetterOrDigit).precomputed();

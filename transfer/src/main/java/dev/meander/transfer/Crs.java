@@ -16,7 +16,7 @@ final class Crs {
             Pattern.compile("(?i)\\W*(?:unknown|not recorded|n/?a|null|none|decimal[ _]degrees|grados decimales)?");
 
     private static final String SYSTEMS =
-            "(?:epsg\\W++(?:0/)?+(?!4326|4979|9518|9705|9707)\\d{4,6}|nad[ _-]?(?:19)?(?:27|83)"
+            "(?:epsg\\W++(?:0/)?+(?!" + CoordinateSystems.CODES + "\\b)\\d{4,6}|nad[ _-]?(?:19)?(?:27|83)"
                     + "|(?:ed|osgb|etrs|p?sad|agd|gda|nzgd)[ _-]?(?:19)?(?:50|36|89|56|69|66|49|94|2020)|pulkovo[ _-]?(?:19)?42|gcj[ _-]?02|bd[ _-]?09(?:ll)?|dhdn|radians)";
     private static final Pattern SYSTEM = Pattern.compile("(?i)(?:(?:urn|https?):\\S*)?" + SYSTEMS + "(?:[ /].*)?");
     private static final Pattern MENTION = Pattern.compile("(?i)(?<![a-z])(?:" + SYSTEMS

@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import dev.meander.geo.CoordinateSystems;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
@@ -26,14 +27,16 @@ record Position(
     private static final String HEIGHT = "its height or measure";
     private static final String NUMBER = "([-+.\\deE]++)";
     /** Well-known text, which has the longitude first and may have a height and a measure after the latitude. */
-    private static final Pattern WKT = Pattern.compile("(?i)(?:SRID=4326;)?(?:MULTI)?POINT\\s*+Z?M?\\s*+\\(++\\s*+"
-            + NUMBER + "\\s++" + NUMBER + "(\\s++[-+.\\deE]++){0,2}\\s*+\\)++");
+    private static final Pattern WKT =
+            Pattern.compile("(?i)(?:SRID=" + CoordinateSystems.CODES + ";)?(?:MULTI)?POINT\\s*+Z?M?\\s*+\\(++\\s*+"
+                    + NUMBER + "\\s++" + NUMBER + "(\\s++[-+.\\deE]++){0,2}\\s*+\\)++");
 
     private static final Pattern ANY_WKT = Pattern.compile("(?i)(?:SRID=\\d++;)?(?:MULTI)?POINT[ ZM]*+\\(");
 
-    /** As well-known text, as well-known binary of either byte order, or as two numbers, which R puts in {@code c()}. */
+    /** As well-known text, as well-known binary of either byte order, as Python prints GeoJSON, or as two numbers, which R puts in {@code c()}. */
     private static final Pattern ANY_POINT = Pattern.compile("(?i)(?:SRID=\\d++;)?POINT[ ZM]*+(?:EMPTY|\\([^()]*+\\))"
             + "|(?:\\\\x)?(?:01(?:0100|E903|D107|B90B)00.0|00.000(?:0001|03E9|07D1|0BB9))\\p{XDigit}{32,72}"
+            + "|\\{[^{}]*'type': 'Point'[^{}]*+}"
             + "|c?[(\\[]?\\s*+" + NUMBER + "(?:[,;\\s]++" + NUMBER + "){1,2}\\s*+[)\\]]?");
 
     /** As in 48.1N 11.6E, also with minutes and seconds. */
@@ -154,7 +157,7 @@ record Position(
     private static Position ofBinary(String column, String hex, ByteBuffer bytes) {
         int type = bytes.order(bytes.get() == 0 ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN)
                 .getInt();
-        if ((type & WKB_HAS_SRID) != 0 && bytes.getInt() != 4326) {
+        if ((type & WKB_HAS_SRID) != 0 && !CoordinateSystems.isWgs84(bytes.getInt())) {
             throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
         }
         int shape = (type & 0xFFFF) % 1000;
