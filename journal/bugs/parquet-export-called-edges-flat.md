@@ -16,7 +16,7 @@ The metadata had no `edges`, which means straight lines on the flat map.
 
 A file with shapes says `"edges": "spherical"`. That alone would misdescribe the shapes whose long edges follow a parallel, so those get their added vertices. An import must give back the vertices as given, so a further column keeps them, and is used only while the geometry beside it is unedited.
 
-We declare no `orientation`, which would mean turning most rings round. So a reader on a sphere may take the smaller side of a shape of over half the globe.
+At first we declared no `orientation`, which [left large shapes in doubt](parquet-ignored-the-sides-of-rings.md).
 
 ## Cost
 

@@ -120,7 +120,7 @@ final class Rings {
     }
 
     /** The two sides of a cut get the same vertices. */
-    private static List<S2Point> points(List<Position> ring) {
+    static List<S2Point> points(List<Position> ring) {
         List<S2Point> points = distinct(onSphere(ring));
         return isCut(ring) ? distinct(withJunctions(points)) : points;
     }

@@ -1,6 +1,7 @@
 package dev.meander.transfer;
 
 import dev.meander.geo.Position;
+import dev.meander.geo.Winding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -37,8 +38,12 @@ final class ArcGisRings {
 
     private ArcGisRings() {}
 
-    /** Each is an outer ring, and then its holes. */
+    /** Each is an outer ring, and then its holes. Throws if a flat map cannot show which is which. */
     static List<List<List<Position>>> parts(List<List<Position>> given) {
+        if (given.size() > 1 && given.stream().anyMatch(Winding::jumps)) {
+            throw new IllegalArgumentException(
+                    "one of several rings has an edge over the antimeridian, so holes cannot be told from parts; cut it there, as ArcGIS does");
+        }
         List<Ring> largestFirst = given.stream()
                 .map(Ring::of)
                 .sorted(Comparator.comparingDouble(Ring::area).reversed())

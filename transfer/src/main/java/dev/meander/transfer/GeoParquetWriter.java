@@ -12,6 +12,7 @@ import dev.meander.client.Item;
 import dev.meander.geo.Geometry;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
+import dev.meander.geo.Winding;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -33,6 +34,7 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.io.ByteOrderValues;
@@ -68,13 +70,15 @@ final class GeoParquetWriter implements ItemWriter {
         columns.types().forEach((name, type) -> fields.addField(column(name, type)));
         fields.addField(text("fields"));
         fields.optional(DOUBLE).named("ttl_s").required(BINARY).named("geometry");
-        if (columns.hasRedrawnShapes()) {
+        if (columns.keepsGivenShapes()) {
             fields.addField(text(AS_GIVEN));
         }
         schema = fields.named("items");
         // Points have no edges, and some readers warn of spherical ones.
+        String edges = hasShapes ? ",\"edges\":\"spherical\"" : "";
+        String orientation = columns.hasLargeShapes() ? ",\"orientation\":\"counterclockwise\"" : "";
         String geo = """
-            {"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":[]%s}}}""".formatted(hasShapes ? ",\"edges\":\"spherical\"" : "");
+            {"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":[]%s}}}""".formatted(edges + orientation);
         String own = JsonValue.JSON.writeValueAsString(columns.types().keySet());
         try {
             file = ExampleParquetWriter.builder(new Sink(out))
@@ -112,17 +116,36 @@ final class GeoParquetWriter implements ItemWriter {
             row.add("ttl_s", item.timeLeft().toMillis() / 1000.0);
         }
         Geometry shape = item.geometry();
-        if (shape != null && columns.hasRedrawnShapes() && redraws(shape)) {
+        org.locationtech.jts.geom.Geometry drawn = shape == null ? null : draw(shape);
+        if (shape != null
+                && columns.keepsGivenShapes()
+                && (drawn == null
+                        || redraws(shape)
+                        || (columns.hasLargeShapes() && !WellKnown.isOriented(shape.parts())))) {
             row.add(AS_GIVEN, shape.toWkt());
         }
-        org.locationtech.jts.geom.Geometry drawn =
-                shape == null ? null : WellKnown.of(shape.parts(), shape.isMultiPolygon());
         byte[] geometry =
                 wkb.write(drawn == null ? geometries.createPoint(new Coordinate(item.lon(), item.lat())) : drawn);
         try {
             file.write(row.append("geometry", Binary.fromConstantByteArray(geometry)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private org.locationtech.jts.geom.@Nullable Geometry draw(Geometry shape) {
+        return columns.hasLargeShapes()
+                ? WellKnown.oriented(shape.parts(), shape.isMultiPolygon())
+                : WellKnown.of(shape.parts(), shape.isMultiPolygon());
+    }
+
+    /** Whether a reader needs the file's orientation for this shape. Without one it takes the smaller side of each ring. */
+    static boolean isLarge(Geometry shape) {
+        try {
+            return shape.parts().stream().flatMap(List::stream).anyMatch(Winding::isLarge);
+        } catch (IllegalArgumentException noPolygon) {
+            // Servers of 0.7.0 saved any rings.
+            return false;
         }
     }
 
@@ -137,7 +160,9 @@ final class GeoParquetWriter implements ItemWriter {
         try {
             Outline outline = Outline.of(WellKnown.read(AS_GIVEN, given));
             org.locationtech.jts.geom.Geometry drawn = WellKnown.of(outline.parts(), outline.multiple());
-            return drawn == null || drawn.equalsExact(new WKBReader().read(geometry));
+            org.locationtech.jts.geom.Geometry found = new WKBReader().read(geometry);
+            org.locationtech.jts.geom.Geometry turned = WellKnown.oriented(outline.parts(), outline.multiple());
+            return drawn == null || turned == null || drawn.equalsExact(found) || turned.equalsExact(found);
         } catch (IllegalArgumentException | ParseException noPolygon) {
             // The import then reports the row.
             return true;

@@ -15,10 +15,11 @@ import java.util.function.Consumer;
 /**
  * The fields that an export gives columns of their own. All others stay in {@code fields}, so that none is lost or changed.
  *
- * @param hasRedrawnShapes whether Parquet needs the column {@link GeoParquetWriter#AS_GIVEN}
+ * @param hasRedrawnShapes whether {@link GeoParquetWriter#redraws} holds for any
+ * @param hasLargeShapes whether {@link GeoParquetWriter#isLarge} does. Parquet then declares an orientation, and turns all rings to it
  */
-public record OwnColumns(Map<String, Type> types, boolean hasRedrawnShapes) {
-    public static final OwnColumns NONE = new OwnColumns(Map.of(), false);
+public record OwnColumns(Map<String, Type> types, boolean hasRedrawnShapes, boolean hasLargeShapes) {
+    public static final OwnColumns NONE = new OwnColumns(Map.of(), false, false);
 
     static final int MAX_COLUMNS = 500;
 
@@ -58,10 +59,12 @@ public record OwnColumns(Map<String, Type> types, boolean hasRedrawnShapes) {
         private final Map<String, Type> types = new TreeMap<>();
         private boolean overfull;
         private boolean hasRedrawnShapes;
+        private boolean hasLargeShapes;
 
         public void add(Item item) {
             hasRedrawnShapes =
                     hasRedrawnShapes || (item.geometry() != null && GeoParquetWriter.redraws(item.geometry()));
+            hasLargeShapes = hasLargeShapes || (item.geometry() != null && GeoParquetWriter.isLarge(item.geometry()));
             item.fields().forEach((name, value) -> {
                 if (types.size() < MAX_COLUMNS || types.containsKey(name)) {
                     types.merge(name, Type.of(value), Type::with);
@@ -88,8 +91,13 @@ public record OwnColumns(Map<String, Type> types, boolean hasRedrawnShapes) {
             if (overfull) {
                 notes.accept("fields after the first " + MAX_COLUMNS + " names stay in the column fields");
             }
-            return new OwnColumns(own, hasRedrawnShapes);
+            return new OwnColumns(own, hasRedrawnShapes, hasLargeShapes);
         }
+    }
+
+    /** Whether Parquet needs the column {@link GeoParquetWriter#AS_GIVEN}. */
+    boolean keepsGivenShapes() {
+        return hasRedrawnShapes || hasLargeShapes;
     }
 
     /** The item's fields that have a column, with whole numbers as longs. */

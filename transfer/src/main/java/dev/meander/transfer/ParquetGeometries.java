@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,10 @@ final class ParquetGeometries {
     private final Map<String, JsonNode> systems = new LinkedHashMap<>();
 
     private final Map<String, String> nativeTypes = new LinkedHashMap<>();
+
+    /** The columns in which a ring's direction says which of its sides is inside. */
+    private final List<String> oriented = new ArrayList<>();
+
     private final String primary;
 
     ParquetGeometries(MessageType schema, Map<String, String> about) {
@@ -46,6 +51,12 @@ final class ParquetGeometries {
                         : JsonValue.JSON.valueToTree(defined);
                 boolean inMetadata = declared.hasNonNull("crs") || (declared.has("crs") && crs.isEmpty());
                 systems.put(column.getName(), inMetadata ? declared.path("crs") : ofType);
+            }
+            // An export's rings are right by their making, and an import puts back those that were turned.
+            if (declared.path("edges").asString("").equals("spherical")
+                    && declared.path("orientation").asString("").equals("counterclockwise")
+                    && !about.containsKey(GeoParquetWriter.FIELD_COLUMNS)) {
+                oriented.add(column.getName());
             }
             String type = NATIVE.get(declared.path("encoding").asString("").replace("geoarrow.", ""));
             if (type != null) {
@@ -96,6 +107,14 @@ final class ParquetGeometries {
                     rows.requireWgs84(column, JsonValue.JSON.treeToValue(crs, Object.class));
                 }
             }
+        }
+    }
+
+    /** Has the rows check the directions of their rings, if the geometry that is read gives those a meaning. */
+    void declareSides(Rows rows) {
+        String position = rows.chosen.getOrDefault(Field.POSITION, rows.geometry);
+        if (position != null && !Columns.find(position, oriented).isEmpty()) {
+            rows.requireInsideOnLeft();
         }
     }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.IOUtils;
 import org.apache.parquet.ParquetReadOptions;
@@ -19,6 +20,7 @@ import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.LocalInputFile;
@@ -64,6 +66,7 @@ final class ParquetReader {
         ParquetRows lines = decoding(() -> new ParquetRows(schema, about, options));
         Rows rows = opener.open(lines.options, lines.primary);
         lines.geometries.checkSystems(rows);
+        lines.geometries.declareSides(rows);
         lines.noteBytes(rows);
         JsonReader json = new JsonReader(rows);
         long mostBytes = Runtime.getRuntime().maxMemory() / 3 * 2;
@@ -102,7 +105,22 @@ final class ParquetReader {
         try (ParquetFileReader file = ParquetFileReader.open(
                 input,
                 ParquetReadOptions.builder(new PlainParquetConfiguration()).build())) {
+            checkRowCounts(file.getFooter());
             return file.getFooter();
+        }
+    }
+
+    /** A footer has no checksum, and a group's count alone says how many rows are read. A column without lists has a value for each. */
+    private static void checkRowCounts(ParquetMetadata footer) throws IOException {
+        MessageType schema = footer.getFileMetaData().getSchema();
+        for (BlockMetaData group : footer.getBlocks()) {
+            for (ColumnChunkMetaData chunk : group.getColumns()) {
+                if (schema.getMaxRepetitionLevel(chunk.getPath().toArray()) == 0
+                        && chunk.getValueCount() != group.getRowCount()) {
+                    throw new IOException("a group of " + group.getRowCount() + " rows has a column of "
+                            + chunk.getValueCount() + " values");
+                }
+            }
         }
     }
 
@@ -115,7 +133,8 @@ final class ParquetReader {
             throw cause instanceof BadFileException named
                     ? named
                     : new BadFileException("this Parquet file is cut short, damaged or of a kind that cannot be read: "
-                            + cause.getMessage());
+                            + Objects.requireNonNullElse(
+                                    cause.getMessage(), cause.getClass().getSimpleName()));
         }
     }
 }

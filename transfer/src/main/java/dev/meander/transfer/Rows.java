@@ -96,6 +96,7 @@ final class Rows {
     private final Set<List<Boolean>> notedKinds = new HashSet<>();
 
     private @Nullable TableNumbers table;
+    private boolean insideOnLeft;
     private long heldBytes;
     private long reports;
     private long good;
@@ -183,6 +184,11 @@ final class Rows {
         if (!overrides.assumeWgs84() && !CoordinateSystems.isWgs84(system)) {
             throw new BadFileException("the crs of " + Columns.quote(column) + Crs.FOREIGN + Crs.OVERRIDE);
         }
+    }
+
+    /** From now on a polygon is bad if its file, which has the inside on the left of each ring, means other ground than would be stored. */
+    void requireInsideOnLeft() {
+        insideOnLeft = true;
     }
 
     /**
@@ -444,7 +450,13 @@ final class Rows {
                         || !overrides.sideColumns().isEmpty())) {
             throw new IllegalArgumentException("the options that change signs are for points, and this is a polygon");
         }
-        return outline == null ? null : outline.build();
+        Geometry geometry = outline == null ? null : outline.build();
+        if (outline != null && insideOnLeft && !WellKnown.isOriented(outline.parts())) {
+            throw new IllegalArgumentException(
+                    "the file declares that a polygon is on the left of its rings, and the other side of one would be stored;"
+                            + " turn that ring round, or draw the ground outside it as a hole in the whole map");
+        }
+        return geometry;
     }
 
     private double degrees(Field field, String text, Columns columns, List<String> cells) {

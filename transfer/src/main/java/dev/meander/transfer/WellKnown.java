@@ -6,13 +6,16 @@ import com.google.common.io.CharStreams;
 import dev.meander.geo.CoordinateSystems;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
+import dev.meander.geo.Winding;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateList;
@@ -82,17 +85,44 @@ final class WellKnown {
 
     /** The reverse, with all the vertices that make the edges great circles. Null if these are no rings, which servers of 0.7.0 did not refuse. */
     static @Nullable Geometry of(List<List<List<Position>>> parts, boolean multiple) {
+        return of(parts, multiple, false);
+    }
+
+    /** As {@link #of}, with the inside on the left of every ring. */
+    static @Nullable Geometry oriented(List<List<List<Position>>> parts, boolean multiple) {
+        return of(parts, multiple, true);
+    }
+
+    private static @Nullable Geometry of(List<List<List<Position>>> parts, boolean multiple, boolean oriented) {
         try {
             checkArgument(Polygon.vertices(parts) <= Polygon.MAX_VERTICES, "too many vertices");
             org.locationtech.jts.geom.Polygon[] polygons = Polygon.withAddedVertices(parts).stream()
-                    .map(rings -> GEOMETRIES.createPolygon(
-                            ring(rings.isEmpty() ? List.of() : rings.getFirst()),
-                            rings.stream().skip(1).map(WellKnown::ring).toArray(LinearRing[]::new)))
+                    .map(rings -> polygon(rings, oriented))
                     .toArray(org.locationtech.jts.geom.Polygon[]::new);
             return multiple ? GEOMETRIES.createMultiPolygon(polygons) : polygons[0];
         } catch (IllegalArgumentException noRings) {
             return null;
         }
+    }
+
+    private static org.locationtech.jts.geom.Polygon polygon(List<List<Position>> given, boolean oriented) {
+        checkArgument(!given.isEmpty(), "a polygon has a ring");
+        LinearRing[] rings = new LinearRing[given.size()];
+        for (int i = 0; i < rings.length; i++) {
+            LinearRing ring = ring(given.get(i));
+            rings[i] = oriented && !hasInsideOnLeft(given, i) ? ring.reverse() : ring;
+        }
+        return GEOMETRIES.createPolygon(rings[0], Arrays.copyOfRange(rings, 1, rings.length));
+    }
+
+    /** Whether the polygon is on the left of all of its rings. */
+    static boolean isOriented(List<List<List<Position>>> parts) {
+        return parts.stream()
+                .allMatch(rings -> IntStream.range(0, rings.size()).allMatch(i -> hasInsideOnLeft(rings, i)));
+    }
+
+    private static boolean hasInsideOnLeft(List<List<Position>> rings, int ring) {
+        return Winding.isCounterclockwise(rings.get(ring)) == (ring == 0);
     }
 
     private static LinearRing ring(List<Position> vertices) {

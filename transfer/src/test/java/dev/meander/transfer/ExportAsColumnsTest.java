@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Geometries;
@@ -189,6 +190,34 @@ class ExportAsColumnsTest {
     }
 
     @Test
+    void parquetSaysWhichSideIsInsideWhereThatIsTheLargerOne() throws IOException {
+        assertThat(export(Format.PARQUET, List.of(item("z", TRIANGLE))))
+                .asString(ISO_8859_1)
+                .doesNotContain("orientation");
+        Geometry most = polygon(60, -170, 60, -60, 60, 60, 60, 170, -60, 170, -60, 60, -60, -60, -60, -170, 60, -170);
+        Geometry cap = polygon(80, 120, 80, 0, 80, -120, 80, 120);
+        Geometry holed = Geometries.polygon(List.of(
+                most.parts().getFirst().getFirst().reversed(),
+                polygon(48, 2, 48, 3, 49, 3, 48, 2).parts().getFirst().getFirst()));
+        List<Item> items = List.of(item("most", most), item("cap", cap), item("holed", holed), item("p", null));
+        byte[] file = export(Format.PARQUET, items);
+
+        assertThat(file).asString(ISO_8859_1).contains("\"orientation\":\"counterclockwise\"");
+        assertThat(Reading.with("-", file).rows).map(Row::item).isEqualTo(items);
+        byte[] foreign = new String(file, ISO_8859_1)
+                .replace("meander.fields", "meander.others")
+                .getBytes(ISO_8859_1);
+        assertThat(Reading.with("-", foreign).rows.subList(0, 3))
+                .map(row -> requireNonNull(row.geometry()).parts().getFirst())
+                .containsExactly(
+                        List.of(most.parts().getFirst().getFirst().reversed()),
+                        List.of(cap.parts().getFirst().getFirst().reversed()),
+                        List.of(
+                                holed.parts().getFirst().getFirst(),
+                                holed.parts().getFirst().getLast().reversed()));
+    }
+
+    @Test
     void aFieldThatAlsoGivesTheIdStaysAField() throws IOException {
         byte[] file = export(Format.PARQUET, List.of(item("p", null)));
         assertThat(Reading.with("-", file, "--id-column=code").rows)
@@ -205,10 +234,11 @@ class ExportAsColumnsTest {
                 item("line", unchecked(48, 2, 49, 3)),
                 item("bare", unchecked()),
                 item("far", unchecked(1e300, 2, 49, 3, 48, 3)),
-                item("z", TRIANGLE));
+                item("z", TRIANGLE),
+                item("world", polygon(-90, -180, -90, 180, 90, 180, 90, -180, -90, -180)));
         Reading reading = Reading.with("items." + format, export(format, items));
 
-        assertThat(reading.rows).map(Row::id).containsExactly("z");
+        assertThat(reading.rows).map(Row::id).containsExactly("z", "world");
         assertThat(reading.bad).hasSize(4);
     }
 

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.airlift.compress.lz4.Lz4Compressor;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -23,6 +26,8 @@ import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
@@ -35,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBWriter;
 import org.locationtech.jts.io.WKTReader;
@@ -132,6 +138,39 @@ class ParquetFilesTest {
         assertThatThrownBy(() -> read(file, "--position-column=3")).hasMessageContaining(Crs.FOREIGN);
         assertThat(read(file, "--position-column=old", "--assume-wgs84").cleanIds())
                 .containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"spherical, 1", "planar, 2"})
+    void aRingThatIsDeclaredToMeanItsOutsideIsNotStoredAsItsInside(String edges, int good) throws IOException {
+        about.put("geo", "{`columns`:{`geometry`:{`edges`:`" + edges + "`,`orientation`:`counterclockwise`}}}");
+        Reading reading = read(write(
+                ID + "required binary geometry;",
+                List.of(
+                        row -> row.append("id", "in")
+                                .append(
+                                        "geometry",
+                                        wkb("POLYGON((170 0,-170 0,-170 9,170 0),(-175 1,-172 3,-172 1,-175 1))")),
+                        row -> row.append("id", "out").append("geometry", wkb("POLYGON((2 48,3 49,3 48,2 48))")))));
+
+        assertThat(reading.rows).hasSize(good).first().extracting(Row::id).isEqualTo("in");
+        assertThat(reading.bad).hasSize(2 - good).allMatch(why -> why.contains("on the left"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 3})
+    void aDamagedCountOfRowsIsNotBelieved(long count) throws IOException {
+        byte[] file = write(PLACED, List.of(row -> placed(row, "a"), row -> placed(row, "b")));
+        int end = file.length - 8;
+        int start = end - ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(file, start, end - start));
+        footer.getRow_groups().getFirst().setNum_rows(count);
+        ByteArrayOutputStream damaged = new ByteArrayOutputStream();
+        damaged.write(file, 0, start);
+        Util.writeFileMetaData(footer, damaged);
+        damaged.write(file, end, 8);
+
+        assertThatThrownBy(() -> read(damaged.toByteArray())).hasMessageContaining("has a column of 2 values");
     }
 
     @Test

@@ -128,6 +128,36 @@ class WholeGeometryTest {
                         none -> assertThat(none).contains("empty"));
     }
 
+    @Test
+    void aHoleOfArcGisIsNotFilledAtTheAntimeridian() {
+        String over = "[[170,0],[170,10],[-170,10],[-170,0],[170,0]]";
+        String feature = "{`attributes`:{`id`:%d},`geometry`:{`rings`:[%s]}}";
+        Reading reading = Reading.with(
+                "z.json",
+                "{`features`:[" + feature.formatted(1, over) + ","
+                        + feature.formatted(2, over + ",[[175,2],[178,2],[178,4],[175,2]]") + "]}");
+
+        assertThat(reading.rows).map(Row::id).containsExactly("1");
+        assertThat(reading.bad).singleElement().asString().contains("antimeridian");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"GEOMETRYCOLLECTION EMPTY", "010700000000000000", "{'type': 'Point', 'coordinates': [2, 1]}"})
+    void whatHoldsNoGroundDoesNotSpoilTheCoordinates(String cell) {
+        assertThat(Reading.with("z.csv", "id,lat,lon,geom\np,1,2,`" + cell + "`\n")
+                        .items())
+                .containsExactly("default/p 1.0 2.0 ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SRID=4979;POINT Z(2 1 3)", "01010000A0731300000000000000000040000000000000F03F0000000000000840"
+            })
+    void aPointMayNameAnyCodeOfWgs84(String cell) {
+        assertThat(Reading.with("z.csv", "id,geom\np," + cell + "\n").items()).containsExactly("default/p 1.0 2.0 ");
+    }
+
     private static String square(int from, int to) {
         return "[[%1$d,%1$d],[%1$d,%2$d],[%2$d,%2$d],[%2$d,%1$d],[%1$d,%1$d]]".formatted(from, to);
     }
