@@ -179,8 +179,9 @@ export class Client {
     options: Pick<Match, "layer"> & CallOptions & { cursor?: string; snapshot?: boolean; follow?: boolean } = {},
   ): AsyncGenerator<ChangePage> {
     const { signal, snapshot = false, follow = true, ...params } = options;
-    const pages = this.#feed(request("GET", "changes", "cursor", params), snapshot, follow, signal);
-    return params.cursor || snapshot ? pages : this.#gateways.begin(pages);
+    const asked = request("GET", "changes", "cursor", params);
+    if (params.cursor || snapshot) return this.#feed(asked, snapshot, follow, signal);
+    return this.#gateways.beginnings.begin(signal, (end) => this.#feed(asked, false, follow, end));
   }
 
   /** The items of an area, and then each that enters it, changes in it or leaves it. */
@@ -193,8 +194,9 @@ export class Client {
     fences: FeatureCollection,
     { signal, ...params }: Pick<Match, "layer"> & CallOptions & { cursor?: string } = {},
   ): AsyncGenerator<WatchEvent> {
-    const events = this.#events(request("POST", "fences", "", params, fences), signal);
-    return params.cursor ? events : this.#gateways.begin(events);
+    const asked = request("POST", "fences", "", params, fences);
+    if (params.cursor) return this.#events(asked, signal);
+    return this.#gateways.beginnings.begin(signal, (end) => this.#events(asked, end));
   }
 
   #changeIndex(method: string, answer: string, layer: string, field: string): Promise<unknown> {

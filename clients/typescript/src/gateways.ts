@@ -1,4 +1,5 @@
 /** One attempt at a request, and when and where the next one goes. */
+import { Beginnings } from "./beginnings.js";
 import { errorOf, isErrorReply, MeanderError } from "./errors.js";
 import { parse } from "./json.js";
 import { Places } from "./places.js";
@@ -31,8 +32,8 @@ export class Gateways {
   current: number;
   /** When a call that has a place last heard from a gateway, other than that it should try again. */
   answered = new Moment();
+  readonly beginnings: Beginnings;
   readonly #places = new Places();
-  #feedsBegun: Promise<unknown> = Promise.resolve();
 
   constructor(
     urls: string[],
@@ -45,39 +46,22 @@ export class Gateways {
     }
     this.urls = urls.map((url) => url.replace(/\/*$/, "/v1/"));
     this.current = Math.floor(Math.random() * urls.length);
+    this.beginnings = new Beginnings(Math.max(FIRST_SILENCE_MS, timeoutMs / 10));
     // Compressing an answer costs a gateway more than the search does.
     this.headers = { "Accept-Encoding": "identity", ...(token && { Authorization: `Bearer ${token.trim()}` }) };
   }
 
   /** Runs a call once it has a place. While it queues, the answers to others are its progress. */
   async call<T>(terms: Terms, run: (attempts: Attempts) => Promise<T>): Promise<T> {
-    await this.#feedsBegun;
+    await this.beginnings.wait(terms.signal);
     const asked = new Moment();
-    await this.#places.enter(terms.signal);
+    const place = await this.#places.enter(terms.signal);
+    const answered = this.answered;
     try {
-      return await run(new Attempts(this, terms, asked.ageMs < this.answered.ageMs ? asked : this.answered));
+      return await run(new Attempts(this, terms, asked.ageMs < answered.ageMs ? asked : answered));
     } finally {
-      this.#places.leave();
+      this.#places.leave(place, this.answered !== answered);
     }
-  }
-
-  /** Has a feed begin now, and later calls wait for that. So it misses no change that comes after one of those. */
-  begin<T>(feed: AsyncGenerator<T>): AsyncGenerator<T> {
-    const first = feed.next();
-    this.#feedsBegun = Promise.allSettled([this.#feedsBegun, first]).then(() => undefined);
-    async function* rest(): AsyncGenerator<T | undefined> {
-      try {
-        yield undefined;
-        yield (await first).value as T;
-        yield* feed;
-      } finally {
-        await feed.return(undefined);
-      }
-    }
-    // A generator that has yet to start would not pass a `return` on.
-    const begun = rest();
-    void begun.next();
-    return begun as AsyncGenerator<T>;
   }
 }
 

@@ -17,6 +17,13 @@ export function stringify(body: object): string {
   return lossless.stringify(body, exactly) as string;
 }
 
+/** For an area, a route or fences. A feature's `properties` may hold anything, and are not stored. */
+export function stringifyGeoJson(shape: object): string {
+  return lossless.stringify(shape, (name, value) =>
+    typeof value === "number" ? exactly(name, value) : value,
+  ) as string;
+}
+
 /** JSON would make `{}` of a Map or a Blob, and null of NaN or a bad Date, which in a patch removes the field. */
 function exactly(name: string, value: unknown): unknown {
   if (typeof value === "number") {

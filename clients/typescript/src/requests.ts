@@ -1,5 +1,5 @@
 /** Takes a call's arguments exactly as they are when it is made, or refuses them. */
-import { kindOf, stringify } from "./json.js";
+import { kindOf, stringifyGeoJson } from "./json.js";
 
 export type Params = Record<string, string | readonly string[] | number | boolean | undefined>;
 
@@ -18,8 +18,8 @@ export interface Request {
 const TEXTS = ["layer", "id", "field", "cursor", "where", "filter", "order", "inside", "outside"];
 const LAYER_LISTS = ["layer", "inside", "outside"];
 
-export function request(method: string, path: string, answer: string, params: Params = {}, body?: object): Request {
-  return withParams({ method, path, answer, query: {}, body: body && stringify(body) }, params);
+export function request(method: string, path: string, answer: string, params: Params = {}, shape?: object): Request {
+  return withParams({ method, path, answer, query: {}, body: shape && stringifyGeoJson(shape) }, params);
 }
 
 export function layerRequest(method: string, path: string, answer: string, layer: string, params?: Params): Request {

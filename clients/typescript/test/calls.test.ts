@@ -145,6 +145,15 @@ test("any kind of bytes is a value, and what JSON would lose is refused", async 
   assert.throws(() => client.changes({ cursor: "" }), /empty/);
 });
 
+test("a feature's properties may hold what a field may not", async () => {
+  const layer = randomUUID();
+  await client.put(layer, "a", { ...here });
+  const coordinates = [0, 0.001].map((east) => [here.lon + east, here.lat]);
+  const properties = { recorded: new Date(), source: Buffer.of(1) };
+  const route = { type: "Feature" as const, geometry: { type: "LineString" as const, coordinates }, properties };
+  assert.equal((await client.along(route, 10, { layer })).length, 1);
+});
+
 test("a large double keeps its value", async () => {
   const layer = randomUUID();
   await client.put(layer, "a", { ...here, fields: { a: 2 ** 60, b: 2 ** 63 } });

@@ -144,6 +144,39 @@ test("a burst of calls queues, and others' answers are its progress", async () =
   assert.equal(most, 64);
 });
 
+/** A gateway that answers only for the list of layers. */
+const partly: typeof fetch = async (address, init) => {
+  if (!(address as string).endsWith("/layers?")) await setTimeout(60_000, 0, { signal: init?.signal ?? undefined });
+  return Response.json({ layers: [] });
+};
+
+test("calls that wait for a range which is out do not hold up the others", async () => {
+  const app = new Client(url, { fetch: partly });
+  const end = new AbortController();
+  let ended = 0;
+  const stuck = Array.from({ length: 64 }, () => app.get("a", "b", { signal: end.signal }).finally(() => ended++));
+  const given = new AbortController();
+  const queued = app.layers({ signal: given.signal });
+  const sound = Promise.all(Array.from({ length: 200 }, () => app.layers()));
+  await setTimeout(1);
+  given.abort();
+  await assert.rejects(queued, { name: "AbortError" });
+  await sound;
+  assert.equal(ended, 0);
+  end.abort();
+  await Promise.allSettled(stuck);
+});
+
+test("a feed that cannot begin fails, so that later calls go on", async () => {
+  const app = new Client(url, { fetch: partly });
+  const feeds = [app.changes(), app.fences({ type: "FeatureCollection", features: [] })];
+  const aborted = app.layers({ signal: AbortSignal.timeout(1) }).catch(() => "aborted");
+  const later = app.layers();
+  assert.equal(await Promise.race([aborted, setTimeout(1000)]), "aborted");
+  await later;
+  for (const feed of feeds) await assert.rejects(feed.next(), { code: "unavailable", message: /later calls/ });
+});
+
 test("a reply that keeps coming may outlast the timeout", async () => {
   const parts = [...'{"layers":[]}'];
   const trickle: typeof fetch = (_, init) => {
