@@ -33,4 +33,4 @@ An archive need not stop, since it keeps the old times beside the new. Only its 
 
 ## What is left
 
-Disks that are put back without `recover` change no epoch. The mirror sees a gap, and copies the older state, as the operator who put them back probably wants.
+Disks that are put back without `recover` change no epoch, so there [the cursor is the witness](bugs/disks-that-were-put-back-emptied-a-standby.md). It knows only of items: if none has changed since the copies, later grants and policies go from the standby too.

@@ -8,6 +8,6 @@
 
 **Fix.** The standby keeps the source's epoch. Each page, table of grants and survey comes with its own, and a higher one ends the mirror before anything is applied. `--accept-recovery` names the one recovery to go past. The options are in [one rule](../absence-is-no-fact.md).
 
-**Cost.** After a recovery of the source, the standby stands still until an operator decides. Below cluster version 6 the standby cannot keep the epoch, so only a running mirror stops.
+**Cost.** After a recovery of the source, the standby stands still until an operator decides. Below cluster version 6 the standby cannot keep the epoch, so [its cursor says it](a-restarted-mirror-copied-a-recoverys-loss.md).
 
 **Test.** `MirrorScenarioTest.whatARecoveryOfTheSourceHasLostStaysOnTheStandbyUntilThatIsAccepted`.

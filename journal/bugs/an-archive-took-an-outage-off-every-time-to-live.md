@@ -10,7 +10,7 @@
 
 A survey for each page would be exact, but takes seconds among thousands of homes, and a lost home would stop the archive. So the last answer runs on, and is renewed every 2 s. Time is lost only in an outage, which the stream sees as a pause. For 5 s after one, each page waits for one attempt at an answer.
 
-**What is left.** Times may be too long. An outage of all machines while the archive was away is added to the times before it, since nothing says when it was. And a home that has lost time lengthens the times of all.
+**What is left.** Times may be [too long](an-outage-lengthens-restored-times-to-live.md). An outage of all machines while the archive was away is added to the times before it, since nothing says when it was. And a home that has lost time lengthens the times of all.
 
 **Cost.** A question to each home every 2 s, from each share and each mirror.
 

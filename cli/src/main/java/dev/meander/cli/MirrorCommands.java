@@ -54,7 +54,7 @@ final class MirrorCommands {
                 names = "--accept-recovery",
                 paramLabel = "NUMBER",
                 description =
-                        "Go on after this recovery of the source, and delete what that has lost. A mirror that stops prints the number.")
+                        "Go on after this recovery of the source, or restore of its disks, and delete what that has lost. A mirror that stops prints the number.")
         private long acceptedRecovery;
 
         @Override

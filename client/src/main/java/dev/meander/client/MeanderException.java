@@ -11,6 +11,7 @@ public final class MeanderException extends RuntimeException {
 
     private final ErrorCode code;
     private boolean replayed;
+    private boolean undone;
     private Duration retryAfter = Duration.ZERO;
     private transient @Nullable Item item;
     private transient @Nullable List<String> zones;
@@ -38,6 +39,18 @@ public final class MeanderException extends RuntimeException {
         MeanderException error = new MeanderException(ErrorCode.CONFLICT, message, false);
         error.zones = List.copyOf(zones);
         return error;
+    }
+
+    /** For the client itself: the expiry of a cursor that a recovery or a restore of disks has ended. */
+    public static MeanderException undone(String message) {
+        MeanderException error = new MeanderException(ErrorCode.CURSOR_EXPIRED, message, false);
+        error.undone = true;
+        return error;
+    }
+
+    /** For Meander's own modules: whether the cluster may have lost changes that the expired cursor has passed. */
+    public boolean isUndone() {
+        return undone;
     }
 
     /** Whether it is the conflict of a write's {@link Write#inside} or {@link Write#outside}. False when it is replayed. */
@@ -80,6 +93,7 @@ public final class MeanderException extends RuntimeException {
     MeanderException copy(Optional<Item> found) {
         MeanderException copy = new MeanderException(code, String.valueOf(getMessage()));
         copy.replayed = replayed;
+        copy.undone = undone;
         copy.retryAfter = retryAfter;
         copy.zones = zones;
         copy.item = found.orElse(null);

@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import dev.meander.client.internal.feed.Poll;
 import dev.meander.protocol.HistoryRecord;
 import java.util.List;
 
@@ -21,6 +22,11 @@ public record RecordPage(
         long time,
         long newest,
         long clusterMillis) {
+    /** The {@link #epoch} of the page that gave this cursor. */
+    public static long epochOf(String cursor) {
+        return Poll.epochOf(cursor);
+    }
+
     /** The item of a put, with the time that it had left at this cluster time. */
     public static Item item(HistoryRecord put, long clusterMillis) {
         return Item.ofStored(put.name(), put.row(), clusterMillis);

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Feed;
 import dev.meander.client.Hit;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.protocol.AccessGrants;
@@ -23,6 +24,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.Archivist;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.transfer.Definitions;
 import dev.meander.transfer.archive.Archive;
 import dev.meander.transfer.archive.Archiver;
@@ -261,7 +263,7 @@ class ArchiveScenarioTest {
             }
 
             @Override
-            public void gap(String cause, Runnable saved) {
+            public void gap(MeanderException expired, Runnable saved) {
                 gaps.add(saved);
             }
 
@@ -331,6 +333,35 @@ class ArchiveScenarioTest {
                 .singleElement()
                 .satisfies(
                         item -> assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(57), Duration.ofSeconds(60)));
+    }
+
+    @Test
+    void anOutageWhileTheArchiveIsAwayLengthensNoEarlierTimeToLive() {
+        Scene scene = Scene.of(1, Map.of(), DAILY);
+        Stage stage = scene.stage;
+        scene.archive.kill();
+        call(
+                        stage,
+                        client -> client.write(
+                                Write.put("brief", "a", 1, 2, new byte[0]).ttl(Duration.ofSeconds(100))))
+                .join();
+        stage.world.runFor(40 * SECONDS);
+        long time = scene.wallMillis();
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.world.runFor(60 * SECONDS);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        scene.archive.start();
+        scene.archive.catchUp();
+
+        Duration left = scene.archive.restore(time).stream()
+                .filter(item -> item.layer().equals("brief"))
+                .findAny()
+                .orElseThrow()
+                .timeLeft();
+        assertThat(left).isGreaterThan(Duration.ofSeconds(59));
+        KnownIssue.shows("to be less than", () -> assertThat(left).isLessThan(Duration.ofSeconds(65)));
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
@@ -26,13 +27,16 @@ import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
 import dev.meander.client.Write;
 import dev.meander.protocol.KeptVersions;
+import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.StandbyRegion;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.Workload;
+import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
 import dev.meander.transfer.Definitions;
 import dev.meander.wire.AccessGrant;
@@ -50,6 +54,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorScenarioTest {
@@ -67,9 +72,16 @@ class MirrorScenarioTest {
 
     private record Scene(Stage source, World world, StandbyRegion standby) {
         static Scene unmirrored(long seed, Map<String, String> settings) {
+            return unmirrored(seed, settings, Rollout.NEW);
+        }
+
+        static Scene unmirrored(long seed, Map<String, String> settings, Versions standbys) {
             Stage source = new Stage(seed, 3, settings);
             source.populate(BIKES);
-            return new Scene(source, source.world, new StandbyRegion(source.cluster));
+            return new Scene(
+                    source,
+                    source.world,
+                    new StandbyRegion(source.cluster, machine -> machine.install(standbys, _ -> {}, (_, _) -> {})));
         }
 
         static Scene of(long seed, Map<String, String> settings) {
@@ -476,9 +488,9 @@ class MirrorScenarioTest {
 
     /** The server that is left has missed a write, and the control range loses its grants. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void whatARecoveryOfTheSourceHasLostStaysOnTheStandbyUntilThatIsAccepted(boolean mirrorRuns) {
-        Scene scene = Scene.unmirrored(1, Map.of());
+    @CsvSource({"true,true", "false,true", "true,false", "false,false"})
+    void whatARecoveryOfTheSourceHasLostStaysOnTheStandbyUntilThatIsAccepted(boolean mirrorRuns, boolean upgraded) {
+        Scene scene = Scene.unmirrored(1, Map.of(), upgraded ? Rollout.NEW : Rollout.OLD);
         CompletableFuture<Void> first = scene.standby.startMirror();
         List<Machine> servers = scene.source.cluster.machines;
         scene.standby.catchUp();
@@ -511,6 +523,45 @@ class MirrorScenarioTest {
         scene.standby.catchUp();
         scene.standby.killMirrors();
         scene.mirror();
+        assertThat(scene.<Long>ask(client -> client.count("orders"))).isZero();
+        scene.assertEqual();
+    }
+
+    /** Definitions are copied beside the stream, and must not get ahead of it. */
+    @ParameterizedTest
+    @CsvSource({"true,item", "true,grant", "true,policy", "false,item", "false,grant", "false,policy"})
+    void soDoesWhatTheSourceHasLostWhenItsDisksWerePutBack(boolean mirrorRuns, String lost) {
+        Scene scene = Scene.unmirrored(1, Map.of());
+        CompletableFuture<Void> first = scene.standby.startMirror();
+        List<Machine> servers = scene.source.cluster.machines;
+        scene.standby.catchUp();
+        Map<Machine, DiskImage> copies = Maps.toMap(servers, machine -> machine.drive.image.copy());
+        scene.write(Write.put("orders", "a", 1, 2, new byte[0]));
+        if (lost.equals("grant")) {
+            scene.grant(FLEET);
+        } else if (lost.equals("policy")) {
+            call(scene.source, client -> client.setProtected("vault", true)).join();
+        }
+        scene.world.runFor(2 * SECONDS);
+        if (!mirrorRuns) {
+            scene.standby.killMirrors();
+        }
+        servers.forEach(machine -> machine.stop(true));
+        copies.forEach(Machine::restore);
+        servers.forEach(Machine::start);
+        scene.world.runFor(30 * SECONDS);
+        CompletableFuture<Void> second = scene.standby.startMirror(1);
+        scene.world.runFor(10 * SECONDS);
+
+        assertThat(scene.<Long>ask(client -> client.count("orders"))).isOne();
+        assertThat(scene.ask(Definitions::readGrants).getGrantsCount()).isEqualTo(lost.equals("grant") ? 1 : 0);
+        assertThat(scene.ask(AsyncClient::survey).protectedLayers()).hasSize(lost.equals("policy") ? 1 : 0);
+        assertThat(first.isCompletedExceptionally()).isEqualTo(mirrorRuns);
+        long number = scene.ask(AsyncClient::status).getMirror().getCompleteUntilMs();
+        assertThat(second.exceptionNow()).hasMessageEndingWith("--accept-recovery " + number);
+
+        var _ = scene.standby.startMirror(number);
+        scene.standby.catchUp();
         assertThat(scene.<Long>ask(client -> client.count("orders"))).isZero();
         scene.assertEqual();
     }

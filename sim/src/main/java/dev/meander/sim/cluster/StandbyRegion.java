@@ -25,6 +25,7 @@ import dev.meander.transfer.stream.PatientCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -56,11 +57,17 @@ public final class StandbyRegion {
 
     /** It has no mirror yet. */
     public StandbyRegion(SimCluster source) {
+        this(source, _ -> {});
+    }
+
+    /** @param equipment for each of its machines, before that starts */
+    public StandbyRegion(SimCluster source, Consumer<Machine> equipment) {
         this.source = source;
         this.world = source.world;
         this.cluster = new SimCluster(world, new SimNetwork(world, LINK_BUFFER_BYTES), source.settings, 3);
         this.computer = cluster.network.add("mirror", 0);
         source.network.lag(computer, world.pick(List.of(0L, 40 * MILLIS)));
+        cluster.equip(equipment);
         cluster.startServers(3);
         this.client = cluster.addClient(options -> options);
         world.runFor(SECONDS);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.RangeSet;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Feed;
+import dev.meander.client.MeanderException;
 import dev.meander.client.RecordPage;
 import dev.meander.geo.Span;
 import dev.meander.protocol.HistoryRecord;
@@ -151,10 +152,10 @@ public final class Archiver implements StreamReader.Sink {
     }
 
     @Override
-    public void gap(String cause, Runnable saved) {
+    public void gap(MeanderException expired, Runnable saved) {
         long until = catalog.head().untilMillis();
         calls.note("The changes have a gap" + (until == 0 ? "" : " after " + Instant.ofEpochMilli(until)) + ", as "
-                + cause + ". No later time can be restored until a new base is whole.");
+                + StreamReader.causeOf(expired) + ". No later time can be restored until a new base is whole.");
         basesGivenUp++;
         commit(catalog.broken());
         saved.run();

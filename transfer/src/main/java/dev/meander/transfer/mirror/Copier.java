@@ -2,6 +2,7 @@ package dev.meander.transfer.mirror;
 
 import com.google.common.base.Strings;
 import dev.meander.client.Feed;
+import dev.meander.client.MeanderException;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.Protocol;
@@ -46,7 +47,8 @@ final class Copier implements StreamReader.Sink {
         this.state = state;
         this.again = again;
         this.applier = new PageApplier(calls, standby.client(), state.getNumber(), again);
-        this.definitions = new DefinitionCopier(calls, source, standby, state.getNumber(), again);
+        this.definitions =
+                new DefinitionCopier(calls, source, standby, state.getNumber(), () -> this.state.getProgress(), again);
     }
 
     void start(String reader, boolean hasItems) {
@@ -126,9 +128,11 @@ final class Copier implements StreamReader.Sink {
 
     /** The next chain is another copier's, whose number is above all rows of this one. */
     @Override
-    public void gap(String cause, Runnable saved) {
-        calls.note("There is a gap: " + cause + ".");
-        save(progress().clearCursor(), again);
+    public void gap(MeanderException expired, Runnable saved) {
+        source.requireOnlyGap(calls, state.getProgress(), expired, () -> {
+            calls.note("There is a gap: " + StreamReader.causeOf(expired) + ".");
+            save(progress().clearCursor(), again);
+        });
     }
 
     @Override

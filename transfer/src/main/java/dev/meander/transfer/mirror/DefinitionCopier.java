@@ -10,6 +10,7 @@ import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Definitions.Index;
 import dev.meander.transfer.stream.PatientCalls;
 import dev.meander.wire.AccessTable;
+import dev.meander.wire.MirrorProgress;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -34,11 +35,24 @@ final class DefinitionCopier {
     /** As in {@link PageApplier}. */
     private final Runnable refused;
 
+    /** As last saved. */
+    private final Supplier<MirrorProgress> progress;
+
+    /** Of the source's table that was last copied. A later one has come from that by changes alone. */
+    private long grantsRevision = Long.MAX_VALUE;
+
     private long grantsMillis;
     private long layersMillis;
     private long sourceClock;
 
-    DefinitionCopier(PatientCalls calls, MirrorSource source, Standby standby, long number, Runnable refused) {
+    DefinitionCopier(
+            PatientCalls calls,
+            MirrorSource source,
+            Standby standby,
+            long number,
+            Supplier<MirrorProgress> progress,
+            Runnable refused) {
+        this.progress = progress;
         this.refused = refused;
         this.calls = calls;
         this.source = source;
@@ -62,34 +76,45 @@ final class DefinitionCopier {
 
     private void copyGrants(Runnable same) {
         long beganMillis = calls.loop.wallMicros() / 1000;
-        Runnable copied = () -> {
-            grantsMillis = beganMillis;
-            same.run();
-            calls.after(PAUSE_NANOS, () -> copyGrants(() -> {}));
-        };
         calls.call(() -> Definitions.readGrants(source.client()), wanted -> {
             source.requireNotRecovered(AccessGrants.epochOf(wanted));
+            Runnable copied = () -> {
+                grantsRevision = wanted.getRevision();
+                grantsMillis = beganMillis;
+                same.run();
+                calls.after(PAUSE_NANOS, () -> copyGrants(() -> {}));
+            };
             calls.call(() -> Definitions.readGrants(standby.client()), had -> {
                 if (areAlike(wanted, had)) {
                     copied.run();
                     return;
                 }
-                long random = calls.loop.random().nextLong();
                 // By the reply, and not by the next comparison: a standby whose clock is ahead ends a grant again at
                 // once.
-                make(
-                        () -> standby.client()
-                                .clusterVersion()
-                                .thenCompose(version -> Definitions.replaceGrants(
-                                        standby.client(),
-                                        had,
-                                        wanted.toBuilder()
-                                                .setMirror(version < Protocol.SINCE_0_8 ? 0 : number)
-                                                .build(),
-                                        random)),
-                        now -> (areAlike(wanted, now) ? copied : (Runnable) () -> copyGrants(same)).run());
+                Runnable replace = () -> replaceGrants(
+                        had, wanted, now -> (areAlike(wanted, now) ? copied : (Runnable) () -> copyGrants(same)).run());
+                if (wanted.getRevision() >= grantsRevision) {
+                    replace.run();
+                } else {
+                    source.requireNotPutBack(calls, progress.get(), replace);
+                }
             });
         });
+    }
+
+    private void replaceGrants(AccessTable had, AccessTable wanted, Consumer<AccessTable> then) {
+        long random = calls.loop.random().nextLong();
+        make(
+                () -> standby.client()
+                        .clusterVersion()
+                        .thenCompose(version -> Definitions.replaceGrants(
+                                standby.client(),
+                                had,
+                                wanted.toBuilder()
+                                        .setMirror(version < Protocol.SINCE_0_8 ? 0 : number)
+                                        .build(),
+                                random)),
+                then);
     }
 
     /** Also in which of them have ended, since the standby's clock may be wrong. */
@@ -107,7 +132,8 @@ final class DefinitionCopier {
                 same.run();
                 calls.after(PAUSE_NANOS, () -> copyLayers(() -> {}));
             } else {
-                makeAll(found.changes.iterator(), () -> calls.after(PAUSE_NANOS / 5, () -> copyLayers(same)));
+                Runnable compareAgain = () -> calls.after(PAUSE_NANOS / 5, () -> copyLayers(same));
+                source.requireNotPutBack(calls, progress.get(), () -> makeAll(found.changes.iterator(), compareAgain));
             }
         });
     }

@@ -34,7 +34,7 @@ public final class Mirror {
     /** The last that it has taken. Until its first, it takes over from any other. */
     private long number = Long.MAX_VALUE;
 
-    /** @param acceptedRecovery the epoch of a recovery of the source whose losses the standby is to share, or 0 */
+    /** @param acceptedRecovery the number of a loss of the source that the standby is to share, or 0 */
     public Mirror(PatientCalls calls, AsyncClient source, AsyncClient standby, long acceptedRecovery) {
         this.acceptedRecovery = acceptedRecovery;
         this.calls = calls;
@@ -83,13 +83,14 @@ public final class Mirror {
     }
 
     private MirrorSource sourceFor(MirrorState found, long epoch) {
-        if (found.getSource() == sourceId && found.getProgress().hasSourceEpoch()) {
-            sourceEpoch = Math.max(sourceEpoch, found.getProgress().getSourceEpoch());
+        MirrorProgress copy = found.getProgress();
+        if (found.getSource() == sourceId && (copy.hasSourceEpoch() || copy.getReadable())) {
+            sourceEpoch = Math.max(sourceEpoch, MirrorSource.epochOf(copy));
         }
         if (sourceEpoch < 0 || epoch == acceptedRecovery) {
             sourceEpoch = Math.max(sourceEpoch, epoch);
         }
-        MirrorSource from = new MirrorSource(source, sourceEpoch);
+        MirrorSource from = new MirrorSource(source, sourceEpoch, acceptedRecovery);
         from.requireNotRecovered(epoch);
         return from;
     }

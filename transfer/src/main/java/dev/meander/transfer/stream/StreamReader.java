@@ -27,7 +27,7 @@ public final class StreamReader {
         void take(Batch batch, Runnable saved);
 
         /** The chain has ended. Only once the sink has saved that does another begin, from the present. */
-        void gap(String cause, Runnable saved);
+        void gap(MeanderException expired, Runnable saved);
 
         /** The causal time after which it needs the servers' records, or 0 if it has had no batch. */
         long needsAfter();
@@ -84,7 +84,7 @@ public final class StreamReader {
                 expired -> whenSinkIsFree(() -> {
                     marks.clear();
                     completeUntilMillis = 0;
-                    sink.gap(causeOf(expired), () -> calls.begin(() -> read(null)));
+                    sink.gap(expired, () -> calls.begin(() -> read(null)));
                 }));
     }
 

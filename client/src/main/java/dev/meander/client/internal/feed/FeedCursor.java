@@ -103,6 +103,18 @@ final class FeedCursor {
                 ErrorCode.CURSOR_EXPIRED, "the cursor has expired: " + cause + "; start again from a snapshot", false);
     }
 
+    static MeanderException undone(String cause) {
+        return MeanderException.undone(String.valueOf(expired(cause).getMessage()));
+    }
+
+    static long epochOf(String text) {
+        FeedPosition given = decode(text);
+        if (given == null) {
+            throw malformed();
+        }
+        return given.getEpoch();
+    }
+
     private static @Nullable FeedPosition decode(String text) {
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);

@@ -73,7 +73,7 @@ final class Interval {
     }
 
     private static MeanderException undone() {
-        return FeedCursor.expired("the cluster has been restored or recovered since");
+        return FeedCursor.undone("the cluster has been restored or recovered since");
     }
 
     static MeanderException gap() {
@@ -103,7 +103,7 @@ final class Interval {
         if (reply.getUndone()) {
             scope.fail(undone());
         } else if (reply.getEpoch() > position.getEpoch()) {
-            scope.fail(FeedCursor.expired("a range has been recovered since"));
+            scope.fail(FeedCursor.undone("a range has been recovered since"));
         }
         position.setTimeline(Math.max(position.getTimeline(), reply.getTimeline()));
         through = Math.min(through, reply.getThrough());

@@ -151,6 +151,11 @@ public final class Poll {
                         }));
     }
 
+    /** The cursor expires at any recovery of ground that is later than this one. */
+    public static long epochOf(String cursor) {
+        return FeedCursor.epochOf(cursor);
+    }
+
     /** Fails the call, and returns false, if the position is of another cluster. */
     static boolean checkCluster(Scope scope, FeedPosition.Builder position) {
         if (position.getCluster() != scope.cluster.feed.cluster()) {
