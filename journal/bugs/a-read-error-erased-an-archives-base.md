@@ -23,4 +23,4 @@ The rest lead only to an error, to a cache being rebuilt, or to a boot being cou
 
 **Cost.** None.
 
-**Test.** `ArchiveFilesTest.aFolderThatCannotBeReadIsNotTakenForLost` and `FollowCommandTest.aCursorThatCannotBeReadIsNotTakenForNone`. A link that points to itself gives the error.
+**Test.** `ArchiveFilesTest.aFolderThatCannotBeReadIsNotTakenForLost`, `UnreadableFilesTest`, `ServerCommandTest.aFolderThatCannotSayWhetherItHasJoinedFoundsNoCluster` and `FollowCommandTest.aCursorThatCannotBeReadIsNotTakenForNone`. A link that points to itself gives the error.

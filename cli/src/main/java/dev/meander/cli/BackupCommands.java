@@ -1,7 +1,9 @@
 package dev.meander.cli;
 
 import dev.meander.client.ClientOptions;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
 import dev.meander.transfer.Definitions;
 import dev.meander.transfer.archive.Archive;
 import dev.meander.transfer.archive.Moment;
@@ -226,7 +228,23 @@ final class BackupCommands {
         }
 
         private void fromArchive(Share own) throws IOException {
-            Instant time = asOf != null ? asOf.toInstant() : defaultTime();
+            if (asOf != null) {
+                fromArchive(own, asOf.toInstant());
+                return;
+            }
+            Optional<Instant> begun = timeUnderWay();
+            Instant time = begun.isPresent() ? begun.get() : new Archive(dir).latest();
+            try {
+                fromArchive(own, time);
+            } catch (MeanderException e) {
+                // Shares that start together each find another latest time, and the first to begin decides.
+                Optional<Instant> decided =
+                        e.code() == ErrorCode.CONFLICT && begun.isEmpty() ? timeUnderWay() : Optional.empty();
+                fromArchive(own, decided.filter(other -> !other.equals(time)).orElseThrow(() -> e));
+            }
+        }
+
+        private void fromArchive(Share own, Instant time) throws IOException {
             try (Moment moment = Archive.awaiting(dir, time).at(time, layer, scratch)) {
                 terminal().say("Reading the archive as of " + time + ".");
                 use(moment, own);
@@ -238,14 +256,13 @@ final class BackupCommands {
         }
 
         /** The archive has gone on since an interrupted restore chose its latest time. */
-        private Instant defaultTime() throws IOException {
-            Optional<Instant> begun = Optional.empty();
-            if (!dryRun && !onlyMissing) {
-                try (MeanderClient client = connect()) {
-                    begun = Restore.timeUnderWay(client);
-                }
+        private Optional<Instant> timeUnderWay() {
+            if (dryRun || onlyMissing) {
+                return Optional.empty();
             }
-            return begun.isPresent() ? begun.get() : new Archive(dir).latest();
+            try (MeanderClient client = connect()) {
+                return Restore.timeUnderWay(client);
+            }
         }
 
         private void use(Source all, Share own) throws IOException {

@@ -15,7 +15,10 @@ import dev.meander.client.Write;
 import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
 import dev.meander.protocol.LayerNames;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -128,6 +132,28 @@ class ArchiveCommandsTest {
         on(target.dir(), "restore", archive, "--share=2/2").ok();
 
         assertThat(items(to)).isEqualTo(items(from));
+    }
+
+    /** The other share begins just as this one has chosen its time. */
+    @Test
+    void ofSharesThatStartTogetherTheFirstToBeginChoosesTheTime() {
+        AtomicBoolean overtaken = new AtomicBoolean();
+        ByteArrayOutputStream err = new ByteArrayOutputStream() {
+            @Override
+            public void flush() {
+                if (toString(UTF_8).contains("Reading the archive") && !overtaken.getAndSet(true)) {
+                    on(target.dir(), "restore", archive, "--share=1/2", "--as-of", beforeDrop)
+                            .ok();
+                }
+            }
+        };
+        Terminal terminal = new Terminal(
+                InputStream.nullInputStream(), new ByteArrayOutputStream(), new PrintStream(err, true, UTF_8), false);
+        int status = Main.run(
+                terminal, new String[] {"restore", archive.toString(), "--share=2/2", "--cluster=" + target.dir()});
+
+        assertThat(status).as("%s", err).isEqualTo(Exit.OK);
+        assertThat(items(to)).isEqualTo(itemsBeforeDrop);
     }
 
     @Test

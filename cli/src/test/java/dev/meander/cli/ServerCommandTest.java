@@ -115,6 +115,14 @@ class ServerCommandTest {
     }
 
     @Test
+    void aFolderThatCannotSayWhetherItHasJoinedFoundsNoCluster() throws IOException, InterruptedException {
+        Path joined = Files.createDirectories(dir.resolve("unsure")).resolve("joined");
+        Files.createSymbolicLink(joined, joined);
+
+        assertEnds(server("unsure", "--init", "--listen=" + Ports.anyFree()), "unsure", "symbolic link");
+    }
+
+    @Test
     void aNameThatDoesNotResolveYetIsWorthARestart() throws IOException, InterruptedException {
         jvmFlags.add("-Djdk.net.hosts.file=" + Files.createFile(dir.resolve("hosts")));
         Process server = server("early", "--init", "--listen=early.invalid:7402");

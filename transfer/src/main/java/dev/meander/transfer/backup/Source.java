@@ -1,6 +1,7 @@
 package dev.meander.transfer.backup;
 
 import com.google.common.collect.Comparators;
+import com.google.common.hash.Hashing;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
 import dev.meander.protocol.RequestLimits;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -50,9 +52,22 @@ public interface Source {
 
     /** Names are hashed into parts, so the first is a uniform sample. Every machine draws the same. */
     default Sample sample() throws IOException {
+        LongAdder rows = new LongAdder();
+        read(0, _ -> rows.increment());
+        long items = rows.sum() * parts();
+        // A part may have any size. Its rows are picked by name, since their order depends on the heap.
+        long stride = Math.max(1, rows.sum() / Sample.sizeFor(items));
         List<Sample.Entry> entries = new ArrayList<>();
-        read(0, row -> entries.add(Sample.Entry.of(row)));
-        return new Sample(entries, (long) entries.size() * parts());
+        read(0, row -> {
+            if (Hashing.murmur3_32_fixed()
+                                    .hashUnencodedChars(row.layer() + row.id())
+                                    .padToLong()
+                            % stride
+                    == 0) {
+                entries.add(Sample.Entry.of(row));
+            }
+        });
+        return new Sample(entries, items);
     }
 
     /** The row that puts the item into this layer. */
