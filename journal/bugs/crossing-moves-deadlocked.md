@@ -43,6 +43,19 @@ The first two scenarios that we wrote passed on the old code. One slowed a disk,
 
 A write that finds room costs what it did, and one small object. A line is a heap, and is looked through once a tick.
 
+The stadium ran on a quiet machine, among 24 servers with 32,000 writes a second in one cell, in turns with 0.7.0. The build was 3dffbd65.
+
+| | 0.7.0, three runs | This, ten runs in a row |
+|---|---|---|
+| Failed calls | 0, 0, 0 | 0 in each |
+| Write p50, ms | 89 (spoilt by the host), 47, 41 | 43 to 63 |
+| Write p99, ms | 432, 549, 537 | 291 to 819 |
+| Server µs an operation | 379 to 388 | 374 to 404 |
+| Query p99, ms | 9.2, 4.3, 3.8 | 4.1 to 5.0 |
+
+So the fix has cost nothing that these runs can show, and inheriting the window has gained nothing either. Since 0.7.0 failed no call here, they do not prove that the deadlock was its failed run.
+The two scripted cases do show the difference on real processes. 0.7.0 failed 44,958 of 224,000 crossing moves, and 169 writes beside a dead range. This build failed none.
+
 ## Test
 
 `CrossingMovesScenarioTest` fails in both its cases without the fix. `PlacesTest` has the rules in front of model queues.

@@ -139,6 +139,8 @@ class RanksOverHttpTest {
         http.send("POST", "/v1/along?radius_m=1", "{'type':'LineString','coordinates':[[0,0]]}")
                 .isInvalid("at least 2");
         http.send("POST", "/v1/along?radius_m=1", "{'type':'MultiLineString','coordinates':[]}")
+                .isInvalid("at least 2");
+        http.send("POST", "/v1/along?radius_m=1", "{'type':'MultiPoint','coordinates':[]}")
                 .isInvalid("must be LineString");
         http.send(
                         "POST",
