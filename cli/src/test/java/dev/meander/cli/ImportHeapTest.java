@@ -2,8 +2,13 @@ package dev.meander.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import dev.meander.testkit.KnownIssue;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -15,7 +20,6 @@ import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The file is one row group of 60 MB. */
 class ImportHeapTest {
     private static final String IMPORT = "MEANDER_OPTS=-Xmx48m ./meander import a.parquet --dry-run";
 
@@ -35,6 +39,31 @@ class ImportHeapTest {
         Launcher.run(dir, IMPORT).exits(Exit.INVALID, "larger heap");
     }
 
+    @Test
+    void aDamagedPageWithoutAChecksumIsNamedAsTheCause() throws IOException, InterruptedException {
+        Path file = dir.resolve("a.parquet");
+        MessageType schema = MessageTypeParser.parseMessageType("message rows { optional int32 id; }");
+        try (ParquetWriter<Group> out = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withConf(new PlainParquetConfiguration())
+                .withType(schema)
+                .withPageWriteChecksumEnabled(false)
+                .build()) {
+            for (int id = 0; id < 64; id++) {
+                out.write(id % 2 == 0 ? new SimpleGroup(schema).append("id", id) : new SimpleGroup(schema));
+            }
+        }
+        byte[] bytes = Files.readAllBytes(file);
+        // The header of the run of bits that says which cells are null now counts 2^29 of them.
+        int bits = Bytes.indexOf(bytes, HexFormat.of().parseHex("5555555555555555"));
+        ByteBuffer.wrap(bytes).putInt(bits - 1, 0x81808040);
+        Files.write(file, bytes);
+
+        Run run = Launcher.run(dir, IMPORT);
+        KnownIssue.shows(
+                "OutOfMemoryError", () -> assertThat(run.out() + run.err()).contains("damaged"));
+    }
+
+    /** One row group of 60 MB. */
     private void write(int pageBytes) throws IOException {
         MessageType schema = MessageTypeParser.parseMessageType(
                 "message rows { required int32 id; required int32 lat; required int32 lon; required binary value (STRING); }");
