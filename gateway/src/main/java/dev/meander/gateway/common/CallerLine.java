@@ -24,7 +24,7 @@ public final class CallerLine {
         this.loop = loop;
     }
 
-    /** Whether a request may begin now. If not, its connection must {@link #add} itself. */
+    /** Whether input may be decoded now. If not, its connection must {@link #add} itself. */
     boolean hasTime() {
         if (!serving && !line.isEmpty()) {
             return false;

@@ -56,8 +56,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     };
 
     private long heldBytes;
-    /** The part of {@link #heldBytes} that is input waiting its turn. */
+    /** The part of {@link #heldBytes} that is input waiting behind an earlier request. */
     private long waitingBytes;
+
+    /** The part that waits in the {@link CallerLine}. */
+    private long bytesInLine;
 
     /** The part that is an unfinished record of TLS. */
     private int tlsBytes;
@@ -221,7 +224,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         advancing = true;
         try {
-            while (!closing && !waiting.isEmpty() && channel.isWritable() && hasTurn() && offer(waiting.peek())) {
+            while (!closing && !waiting.isEmpty() && channel.isWritable() && offer(waiting.peek())) {
                 ReferenceCountUtil.release(waiting.poll());
             }
         } catch (RuntimeException | Error e) {
@@ -247,7 +250,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private boolean hasTurn() {
+    /** Input that there is no room to keep goes at once, since a request can be refused only when it has been decoded. */
+    private boolean waitsForTurn() {
+        if (!valve.hasInput() || !worker.limits().mayWait(valve.inputBytes())) {
+            return false;
+        }
         if (!inLine && !worker.line().hasTime()) {
             inLine = true;
             worker.line().add(() -> {
@@ -255,14 +262,24 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
                 advance();
             });
         }
-        return !inLine;
+        return inLine;
     }
 
-    /** Feeds the decoder until a message has to wait, and counts the input that is left. */
+    /** Feeds the decoder until a message or the input has to wait, and counts the input that is left. */
     private void decodeMore() {
+        if (bytesInLine != 0) {
+            // It would count against its own request.
+            release(bytesInLine);
+            bytesInLine = 0;
+        }
         sipping = true;
         try {
             while (!closing && waiting.isEmpty()) {
+                if (waitsForTurn()) {
+                    bytesInLine = valve.inputBytes();
+                    hold(bytesInLine);
+                    break;
+                }
                 long before = decoded;
                 lastSipBytes = valve.sip();
                 if (lastSipBytes < 0) {
@@ -273,7 +290,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         } finally {
             sipping = false;
         }
-        long bytes = valve.inputBytes() + (waiting.isEmpty() ? 0 : (long) DECODED_GROWTH * Math.max(0, lastSipBytes));
+        long bytes = valve.inputBytes()
+                - bytesInLine
+                + (waiting.isEmpty() ? 0 : (long) DECODED_GROWTH * Math.max(0, lastSipBytes));
         if (bytes != waitingBytes) {
             holdInput(bytes - waitingBytes);
             waitingBytes = bytes;

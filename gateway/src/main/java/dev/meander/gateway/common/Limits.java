@@ -57,6 +57,11 @@ public final class Limits {
         return excess <= 0 || total <= TINY_BYTES || (total <= SMALL_BYTES && excess <= maxHeldBytes / 2);
     }
 
+    /** Whether so much input may be kept in a {@link CallerLine}. That leaves half of the room to requests that have begun. */
+    boolean mayWait(long bytes) {
+        return bytes <= TINY_BYTES || heldBytes.get() + bytes <= maxHeldBytes / 2;
+    }
+
     boolean isCrowded() {
         return connections.get() > maxConnections * 9 / 10;
     }

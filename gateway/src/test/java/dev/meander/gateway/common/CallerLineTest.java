@@ -24,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On a loop where each look at the clock takes 10 µs. */
 class CallerLineTest extends StillLoop implements Loop, Network {
@@ -33,20 +35,11 @@ class CallerLineTest extends StillLoop implements Loop, Network {
 
     @Test
     void manyCallersAreAnsweredInTurnOverSeveralShortPasses() {
-        AsyncClient client = AsyncClient.on(this, this, ClientOptions.of("n:1"));
-        Limits limits = new Limits(1 << 30, false);
-        Worker worker = new Worker(
-                this, client, Security.none(), limits, new Metrics(limits, new SlowCallLog(Duration.ofHours(1))));
-        List<EmbeddedChannel> callers =
-                Stream.generate(EmbeddedChannel::new).limit(3000).toList();
-        callers.forEach(caller -> RespConnection.serve(worker, caller, new DropsInDoubt()));
-        callers.forEach(caller -> caller.writeInbound(Unpooled.wrappedBuffer("PING\r\n".getBytes(UTF_8))));
+        List<EmbeddedChannel> callers = callersOf(new Limits(1 << 30, false), "PING\r\n");
 
         int answered = 0;
         for (int pass = 0; pass < 100; pass++) {
-            List<Runnable> due = List.copyOf(tasks);
-            tasks.clear();
-            due.forEach(Runnable::run);
+            runPass();
             int total = (int) callers.stream()
                     .takeWhile(caller -> !caller.outboundMessages().isEmpty())
                     .count();
@@ -54,6 +47,42 @@ class CallerLineTest extends StillLoop implements Loop, Network {
             answered = total;
         }
         assertThat(answered).isEqualTo(callers.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 4000, 20_000})
+    void noneIsResetForWantOfRoomInTheLine(int bytes) {
+        Limits limits = new Limits(2 << 20, false);
+        List<EmbeddedChannel> callers =
+                callersOf(limits, "*2\r\n$6\r\nSELECT\r\n$" + bytes + "\r\n" + "x".repeat(bytes) + "\r\n");
+        assertThat(limits.heldBytes.get()).isLessThanOrEqualTo(limits.maxHeldBytes);
+
+        for (int pass = 0; pass < 100; pass++) {
+            runPass();
+        }
+
+        assertThat(callers.stream().filter(caller -> !caller.isActive()).count())
+                .isZero();
+        assertThat(callers).allMatch(caller -> !caller.outboundMessages().isEmpty());
+        assertThat(limits.heldBytes.get()).isZero();
+    }
+
+    /** They have all sent this within one pass. */
+    private List<EmbeddedChannel> callersOf(Limits limits, String command) {
+        AsyncClient client = AsyncClient.on(this, this, ClientOptions.of("n:1"));
+        Worker worker = new Worker(
+                this, client, Security.none(), limits, new Metrics(limits, new SlowCallLog(Duration.ofHours(1))));
+        List<EmbeddedChannel> callers =
+                Stream.generate(EmbeddedChannel::new).limit(3000).toList();
+        callers.forEach(caller -> RespConnection.serve(worker, caller, new DropsInDoubt()));
+        callers.forEach(caller -> caller.writeInbound(Unpooled.wrappedBuffer(command.getBytes(UTF_8))));
+        return callers;
+    }
+
+    private void runPass() {
+        List<Runnable> due = List.copyOf(tasks);
+        tasks.clear();
+        due.forEach(Runnable::run);
     }
 
     @Override
