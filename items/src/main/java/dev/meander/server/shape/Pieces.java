@@ -154,9 +154,10 @@ public final class Pieces {
         pinned = need;
     }
 
-    /** One that has been read. A split may have given it away meanwhile. */
+    /** One that has been read. A split may have given it away meanwhile, or it was read for another shape's, of the same extent. */
     void takeBack(Piece piece, long nowNanos) {
-        if (directory.remove(piece.extent())) {
+        boolean isHeld = table.of(piece.name).stream().anyMatch(held -> !held.isTombstone() && held.from == piece.from);
+        if (!isHeld && directory.remove(piece.extent())) {
             piece.loadedNanos = nowNanos;
             table.add(piece);
         }

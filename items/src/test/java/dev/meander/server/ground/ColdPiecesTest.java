@@ -35,6 +35,7 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -111,6 +112,28 @@ class ColdPiecesTest {
         assertThat(range.state.prepare(change, range)).isFalse();
         range.finishReads();
         assertThat(range.state.prepare(change, range)).isTrue();
+    }
+
+    /** One of them is in memory when the other is read, and the directory cannot tell them apart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twinsWhoseNamesShareTheirHashAreBothReadBack(boolean reversed) {
+        List<String> ids = Stream.of(
+                        "61616d61636f6e6267640e3a502505715f462b6a551155463156",
+                        "61616f6e696a68636c64193e621a4b6f1c1b0d3840165a213725")
+                .map(hex -> new String(HexFormat.of().parseHex(hex), UTF_8))
+                .toList();
+        assertThat(name(ids.getFirst()).hash()).isEqualTo(name(ids.getLast()).hash());
+        for (String id : reversed ? ids.reversed() : ids) {
+            random = new Random(1);
+            range.apply(steps(put(id, 0.001, 0)), () -> {});
+            // It spares the piece that has just been read.
+            Shortage now = new Shortage(0, true, false, 1 << 20, range.nanos());
+            while (range.state.shed(1 << 30, now).goesOn()) {}
+        }
+        random = new Random(1);
+
+        assertThat(lookUp(range, range.state, place())).hasSize(2).doesNotHaveDuplicates();
     }
 
     @Test
