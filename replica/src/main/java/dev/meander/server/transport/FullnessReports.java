@@ -11,7 +11,8 @@ import java.util.function.LongPredicate;
 
 /**
  * Tells peers how full this server's memory is, and a leader how full theirs is. Every replica must hold what its leader admits, so the
- * fullest decides. One that is away, or whose disk takes nothing, does not: it applies none of the entries that would free its memory.
+ * fullest decides. One that is away or hears nothing, or whose disk is full or stuck, does not: it applies none of the entries that would
+ * free its memory.
  */
 public final class FullnessReports {
     private final LongPredicate keepsUp;

@@ -54,6 +54,10 @@ final class Peer implements Quiescence.Peer {
     long sentNanos = NEVER;
     long heardNanos = NEVER;
     long heardTick = NEVER;
+
+    /** When it last showed that it had heard something new from this server. */
+    long echoedTick = NEVER;
+
     long reconnectedNanos;
     boolean full;
     boolean stopping;
@@ -70,6 +74,7 @@ final class Peer implements Quiescence.Peer {
     private boolean changed;
 
     private long clockNanos;
+    private long lastEchoNanos;
     private long roundTripNanos;
     private long sharedTick = NEVER;
     private long sharedSinceTick;
@@ -167,6 +172,8 @@ final class Peer implements Quiescence.Peer {
         clockNanos = incoming.getSentNanos();
         heardNanos = nowNanos;
         heardTick = tick;
+        echoedTick = echoNanos == lastEchoNanos ? echoedTick : tick;
+        lastEchoNanos = echoNanos;
         epochs.heard(incoming.getEpoch(), echoNanos, nowNanos, tick);
         changed |= stopping != incoming.getStopping() || straggling != incoming.getStraggling();
         straggling = incoming.getStraggling();

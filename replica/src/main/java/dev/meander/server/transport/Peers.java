@@ -299,9 +299,10 @@ public final class Peers {
                         && isInTouch(peer));
     }
 
+    /** One that waits for {@code vouch} counts as stopping. */
     private boolean keepsUp(long node) {
         Peer peer = peers.get(node);
-        return peer != null && isInTouch(peer) && !peer.full && !peer.logHangs;
+        return peer != null && ticks - peer.echoedTick < intervals.election() + peer.lateTicks(ticks) && !peer.stopping;
     }
 
     private boolean isInTouch(Peer peer) {
@@ -460,7 +461,9 @@ public final class Peers {
                     .setDelayMicros((int) (starvation.delayNanos() / 1000))
                     .setStraggling(starvation.isStraggling());
             peer.sign(batch, services.loop().nanos());
-            fullness.sign(batch);
+            if (host.hasRoom() && !host.isDiskStuck()) {
+                fullness.sign(batch);
+            }
             host.sign(batch, hasVote);
             services.counters().count(PEER_BATCHES);
             services.calls()

@@ -37,8 +37,8 @@ final class KeyRoom {
         }
     }
 
-    double share() {
-        return (double) bytes / maxBytes;
+    double shareOf(long someBytes) {
+        return (double) someBytes / maxBytes;
     }
 
     /** False if there is no room, here or where the home's {@code fullest} other replica has that share taken. The layers of a grant count as one. */

@@ -51,6 +51,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
 public final class WriteService {
+    /** A replica whose period of keys lasts so long has stopped following its home. No leader is to wait for those keys to expire. */
+    private static final long STALLED_PERIOD_NANOS = 3 * KeyReceipts.PERIOD_NANOS;
+
     /** Beside its value, a write has room for the most that its name, fields, conditions and key may each take. */
     private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + (64 << 10);
 
@@ -213,14 +216,15 @@ public final class WriteService {
         heldUp.clear();
         long pendingBytes = 0;
         long keyBytes = 0;
+        long ageingKeyBytes = 0;
         Map<String, Long> receiptBytes = new HashMap<>();
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
             pendingBytes += home.state().pendingBytes();
             ((HomeState) home.state()).ledger().addBulkyBytesTo(receiptBytes);
             reads.sweepTombstones(home);
             KeyReceipts keys = ((HomeState) home.state()).keys();
-            keys.notePeriod(nowNanos);
             keyBytes += keys.chargedBytes();
+            ageingKeyBytes += keys.notePeriod(nowNanos) < STALLED_PERIOD_NANOS ? keys.chargedBytes() : 0;
             HomeLeader leader = leaderOf(home);
             if (leader == null) {
                 keys.dropIndex();
@@ -233,7 +237,7 @@ public final class WriteService {
         keyRoom.setHeld(keyBytes, nowNanos);
         room.setPendingBytes(pendingBytes);
         room.setReceiptBytes(receiptBytes);
-        replicas.fullness().setOfHomes(keyRoom.share(), room.receiptShare(), room.hasTooManyPending());
+        replicas.fullness().setOfHomes(keyRoom.shareOf(ageingKeyBytes), room.receiptShare(), room.hasTooManyPending());
         ground.tick(nowNanos);
         // After the refusals of the writes that only wait, which would otherwise count as in doubt.
         replicas.beforeFlush(() -> replies.tick(nowNanos));
