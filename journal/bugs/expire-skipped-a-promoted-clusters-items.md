@@ -14,7 +14,7 @@ It tells old items from new by their versions, and a promoted cluster's are ten 
 
 ## Fix
 
-A server that starts raises its version clock to the wall clock plus its whole leads. It counts those against the saved cluster time, since a wall clock that is years behind would give an ordinary cluster one. `expire` and `recover` take the lead off. Items that still lie in the future are counted, and the command then fails.
+A server that starts raises its version clock to the wall clock plus its whole leads. It counts those against the saved cluster time too, since a wall clock that is years behind would give an ordinary cluster one. `expire` and `recover` take the lead off. Items that still lie in the future are counted, and the command then fails.
 
 Two other ways failed on paper. Taking off the present lead alone moves old items to just before the restart, where they cannot be told from new ones. And the clock's reading at each start would have to be kept for good, and merged over servers that stopped at different times.
 

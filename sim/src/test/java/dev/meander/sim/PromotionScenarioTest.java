@@ -21,6 +21,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.KeptVersions;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
+import dev.meander.server.config.Settings;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.StandbyRegion;
 import dev.meander.transfer.Definitions;
@@ -30,6 +31,7 @@ import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.MirrorProgress;
 import dev.meander.wire.MirrorStep;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -219,6 +221,24 @@ class PromotionScenarioTest {
         for (Machine server : standby.cluster.machines) {
             assertThat(server.host().versionClock().now())
                     .isGreaterThan(server.computer.wallMicros() + KeptVersions.LEAD_MICROS - 1_000_000);
+        }
+    }
+
+    @Test
+    void aClusterThatWasFoundedWithClocksYearsBehindGainsNoLead() {
+        long years = Duration.ofDays(27 * 365).toNanos();
+        Stage stage = new Stage(1, 3, new Settings(Map.of()), machine -> machine.computer.jumpWallClock(-years));
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(years));
+        for (int start = 0; start < 3; start++) {
+            stage.populate(3);
+            stage.world.runFor(5 * SECONDS);
+            stage.cluster.machines.forEach(machine -> machine.stop(false));
+            stage.cluster.machines.forEach(Machine::start);
+            stage.rest();
+        }
+
+        for (Machine server : stage.cluster.machines) {
+            assertThat(server.host().versionClock().now()).isLessThan(server.computer.wallMicros() + 60_000_000);
         }
     }
 

@@ -139,9 +139,11 @@ public final class Persistence implements ReplicaHost.Store {
         services.clock().observe(saved.getClock());
         if (saved.getTime().getReachedMs() != 0) {
             // The wall clock is a floor for a promoted cluster too, or its versions would stand still in an outage.
+            // Either of the two times may be years behind, and a lead over that one would grow with each start.
+            long wall = services.loop().wallMicros();
             long lead = KeptVersions.leadIn(
-                    saved.getClock() - 1000 * saved.getTime().getReachedMs());
-            services.clock().observe(services.loop().wallMicros() + lead);
+                    saved.getClock() - Math.max(wall, 1000 * saved.getTime().getReachedMs()));
+            services.clock().observe(wall + lead);
         }
         Uptime up = services.loop().uptime();
         long resumed = causalClockToResume(saved, up);
