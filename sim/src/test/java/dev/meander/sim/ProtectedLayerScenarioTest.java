@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
+import dev.meander.server.home.state.LayerPolicies;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import java.time.Duration;
@@ -16,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +46,39 @@ class ProtectedLayerScenarioTest {
 
         call(stage, client -> client.setProtected("bikes", false)).join();
         assertThat(call(stage, client -> client.dropLayer("bikes")).join()).isEqualTo(BIKES);
+    }
+
+    @Test
+    void aFullHomeTakesTheProtectionsThatARestoreCopies() {
+        Stage stage = stage(1);
+        Span home = stage.leader(LayerNames.homeKey("bikes"))
+                .host()
+                .map()
+                .routes(Span.of(LayerNames.homeKey("bikes")))
+                .getFirst()
+                .span();
+        List<String> layers = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "tenant" + i)
+                .filter(layer -> home.contains(LayerNames.homeKey(layer)))
+                .limit(LayerPolicies.MAX_PROTECTED + 1)
+                .toList();
+        layers.stream()
+                .skip(1)
+                .forEach(layer ->
+                        call(stage, client -> client.setProtected(layer, true)).join());
+        assertThat(call(stage, client -> client.setProtected(layers.getFirst(), true))
+                        .exceptionNow())
+                .hasMessageContaining("at most 1024");
+        assertThat(call(stage, client -> client.setProtected(layers.getLast(), true))
+                        .join())
+                .isTrue();
+
+        long restore = DropScenarios.beginRestore(stage);
+        call(stage, client -> client.beginRestore(restore)).join();
+
+        assertThat(call(stage, client -> client.setProtectedAs(restore, layers.getFirst(), true))
+                        .join())
+                .isTrue();
     }
 
     @ParameterizedTest

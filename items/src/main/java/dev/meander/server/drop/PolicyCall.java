@@ -38,7 +38,7 @@ record PolicyCall(LayerHome home, PolicyRequest request, Consumer<Message.Builde
         if (home.layer().equals(LayerNames.RESTORE)) {
             return Wire.failure(Failure.Code.INVALID, "the layer " + LayerNames.RESTORE + " is for restores alone");
         }
-        if (request.getChange().getProtects() && home.cuts().policies.isFull()) {
+        if (!home.cuts().policies.hasRoomFor(request)) {
             return Wire.failure(
                     Failure.Code.TOO_LARGE,
                     "a home keeps at most " + LayerPolicies.MAX_PROTECTED + " protected layers");

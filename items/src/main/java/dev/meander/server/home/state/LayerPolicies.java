@@ -42,8 +42,12 @@ public final class LayerPolicies {
         return revision;
     }
 
-    public boolean isFull() {
-        return protectedLayers.size() >= MAX_PROTECTED;
+    /** A restore or a mirror copies what its source has taken, which may have had more homes. */
+    public boolean hasRoomFor(PolicyRequest request) {
+        return protectedLayers.size() < MAX_PROTECTED
+                || !request.getChange().getProtects()
+                || protects(request.getLayer())
+                || request.getChange().getRestore() != 0;
     }
 
     public PolicyReply of(String layer) {
