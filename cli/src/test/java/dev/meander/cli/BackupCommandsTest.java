@@ -19,6 +19,7 @@ import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.transfer.backup.Backup;
 import dev.meander.transfer.backup.Contents;
 import dev.meander.transfer.backup.Restore;
@@ -115,6 +116,7 @@ class BackupCommandsTest {
         started.forEach(Process::destroyForcibly);
         to.dropLayer(LEDGER);
         to.setProtected("vault", false);
+        to.indexes().forEach(index -> to.dropIndex(index.layer(), index.field()));
         to.layers().keySet().forEach(to::dropLayer);
     }
 
@@ -237,6 +239,85 @@ class BackupCommandsTest {
         on(target.dir(), "restore", dir, "--share=1/2").ok();
         loseDuringTheRestore("lockers");
         on(target.dir(), "restore", dir).exits(Exit.CONFLICT, "deleted meanwhile");
+    }
+
+    @Test
+    void norDoTheyInTheRestoreOfOneLayer() {
+        List<Write> puts = anywhere("lockers", 600, new Random(1));
+        assertThat(to.batch(puts)).allMatch(Outcome::saved);
+        assertThat(to.batch(puts.stream()
+                        .skip(200)
+                        .map(put -> put.ttl(Duration.ofHours(1)))
+                        .toList()))
+                .allMatch(Outcome::saved);
+        on(target.dir(), "backup", dir).ok();
+        on(target.dir(), "restore", dir, "--layer=lockers", "--into=whole").ok();
+        emptyTheTarget();
+
+        on(target.dir(), "restore", dir, "--layer=lockers", "--share=1/4").ok();
+        Item ledger = to.get(LEDGER, "progress").orElseThrow();
+        emptyTheTarget();
+        long number = putLedger(Map.of("claim", true));
+        to.beginRestore(number, "lockers");
+        Map<String, Object> fields = new HashMap<>(ledger.fields());
+        fields.put("restore", "" + number);
+        to.write(Write.put(LEDGER, "progress", -90, 0, ledger.value()).fields(fields));
+
+        on(target.dir(), "restore", dir, "--layer=lockers").exits(Exit.CONFLICT, "deleted meanwhile");
+    }
+
+    /** The ledger is marked as by a run that has begun after a recovery. */
+    @Test
+    void aRecoveryWhileTheIndexesAreBuiltLeavesTheRestoreUnfinished() throws IOException {
+        backUpIndexedLockers();
+        Restore restore = new Restore(Contents.check(dir, 1), Share.WHOLE, target::connect, new Tally(), _ -> {
+            Map<String, Object> fields =
+                    new HashMap<>(to.get(LEDGER, "progress").orElseThrow().fields());
+            fields.put("epoch", 1);
+            putLedger(fields);
+        });
+
+        assertThatThrownBy(() -> restore.run(1)).hasMessageContaining("has been recovered");
+
+        assertThatThrownBy(() -> to.count("lockers")).hasMessageContaining("restore` is complete");
+    }
+
+    /** Its third client is the one by which it looks for a recovery, just before its last step. */
+    @Test
+    void aRestoreThatIsGivenUpJustBeforeItsEndDoesNotPassForComplete() throws IOException {
+        backUpIndexedLockers();
+        AtomicInteger connections = new AtomicInteger();
+        Supplier<MeanderClient> stalling = () -> {
+            if (connections.incrementAndGet() == 3) {
+                to.dropLayer(LEDGER);
+                assertThat(to.dropLayer("lockers")).isEqualTo(200);
+            }
+            return target.connect();
+        };
+        Restore restore = new Restore(Contents.check(dir, 1), Share.WHOLE, stalling, new Tally(), _ -> {});
+
+        assertThatThrownBy(() -> restore.run(1)).hasMessageContaining("has gone");
+    }
+
+    @Test
+    void aRestoreWhoseIndexesDoNotFitClosesNothing() {
+        backUpIndexedLockers();
+        IntStream.range(1, IndexEntries.MAX_INDEXES).forEach(i -> to.createIndex("tenant" + i, "user"));
+
+        on(target.dir(), "restore", dir, "--layer=lockers", "--into=old").exits(Exit.CONFLICT, "would have 257");
+
+        assertThat(to.layers()).isEmpty();
+        on(target.dir(), "restore", dir, "--layer=lockers").ok();
+        on(target.dir(), "restore", dir, "--layer=lockers", "--into=old", "--only-missing")
+                .exits(Exit.OK, "left out");
+        assertThat(to.layers()).isEqualTo(Map.of("lockers", 200L, "old", 200L));
+    }
+
+    private void backUpIndexedLockers() {
+        assertThat(to.batch(anywhere("lockers", 200, new Random(1)))).allMatch(Outcome::saved);
+        to.createIndex("lockers", "size");
+        on(target.dir(), "backup", dir).ok();
+        to.dropLayer("lockers");
     }
 
     @Test

@@ -402,8 +402,16 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> countRestored(String layer) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) -> new TotalCount(scope, LocateReply::getCount, done::accept).start(layer));
+            return call(
+                    (scope, done) -> new TotalCount(scope, LocateReply::getCount, done::accept).start(layer, false));
         });
+    }
+
+    /** Likewise, of those that have no time to live. Before cluster version 6 it counts them all. */
+    public CompletableFuture<Long> countRestoredLasting(String layer) {
+        return clusterVersion()
+                .thenCompose(version -> call((scope, done) -> new TotalCount(scope, LocateReply::getCount, done::accept)
+                        .start(layer, version >= Protocol.SINCE_0_8)));
     }
 
     /**

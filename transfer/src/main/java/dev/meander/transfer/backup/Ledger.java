@@ -13,11 +13,13 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.LayerNames;
+import dev.meander.transfer.Retry;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,7 @@ final class Ledger {
     record Progress(long number, long epoch, BitSet done) {}
 
     private final MeanderClient client;
+    private final Supplier<MeanderClient> connect;
     private final String backup;
 
     /** The only one that is restored, or empty. */
@@ -63,8 +66,12 @@ final class Ledger {
 
     private final Map<String, Object> description = new HashMap<>();
 
-    Ledger(MeanderClient client, Source source) {
+    /** Whether it has asked for the restore's end, whatever came of that. */
+    private boolean closing;
+
+    Ledger(MeanderClient client, Supplier<MeanderClient> connect, Source source) {
         this.client = client;
+        this.connect = connect;
         this.backup = source.id();
         this.layer = source instanceof OneLayer one ? one.into() : "";
         description.put(BACKUP_FIELD, backup);
@@ -196,7 +203,9 @@ final class Ledger {
 
     /** For a restore whose parts are all done. Fails if the cluster has fewer items that never expire than this, or than those parts. */
     void check(Progress begun, long least) {
-        long items = layer.isEmpty() ? client.countLasting() - 1 : count();
+        long items = layer.isEmpty()
+                ? client.countLasting() - 1
+                : Retry.await(client.async().countRestoredLasting(layer));
         // It was among them only if it is still there.
         long lasting = Math.max(least, number(current(begun), LASTING_FIELD));
         if (items < lasting) {
@@ -207,27 +216,68 @@ final class Ledger {
         }
     }
 
-    /** From then on every home refuses the restore's writes, and takes everybody else's. */
-    void close(long number) {
-        client.endRestore(number);
-        if (client.get(LAYER, ID).filter(ledger -> number(ledger) != number).isPresent()) {
+    /**
+     * Follows a {@link #check}. From then on every home refuses the restore's writes, and takes everybody else's. It fails unless this
+     * process has ended the restore, with no recovery since it began.
+     */
+    void close(Progress begun) {
+        boolean repeats = closing;
+        if (isRecoveredSince(begun)) {
+            throw repeats ? recoveredAtTheEnd() : recovered();
+        }
+        closing = true;
+        long deleted = Retry.await(client.async().endRestore(begun.number));
+        if (isRecoveredSince(begun)) {
+            throw recoveredAtTheEnd();
+        }
+        if (client.get(LAYER, ID)
+                .filter(ledger -> number(ledger) != begun.number)
+                .isPresent()) {
             throw conflict("this restore had ended already, and another has begun");
+        }
+        if (deleted == 0 && !repeats) {
+            throw gone();
+        }
+    }
+
+    /** By a new client's map. That of a process which has stalled is as old as its stall. */
+    private boolean isRecoveredSince(Progress begun) {
+        try (MeanderClient fresh = connect.get()) {
+            return lastRecovery(fresh) > begun.epoch;
         }
     }
 
     private Item current(Progress begun) {
         Item ledger = client.get(LAYER, ID)
                 .filter(found -> number(found) == begun.number)
-                .orElseThrow(() -> conflict("the layer " + LAYER + " has gone: it was dropped, or another"
-                        + " process has finished this restore"));
+                .orElseThrow(Ledger::gone);
         if (Math.max(epoch(ledger), lastRecovery()) > begun.epoch) {
-            throw conflict(
-                    "the cluster has been recovered during the restore, and may have lost items of any part. Run the restore again, with all its shares");
+            throw recovered();
         }
         return ledger;
     }
 
+    private static MeanderException gone() {
+        return conflict(
+                "the layer " + LAYER + " has gone: it was dropped, or another process has finished this restore");
+    }
+
+    private static MeanderException recovered() {
+        return conflict(
+                "the cluster has been recovered during the restore, and may have lost items of any part. Run the restore again, with all its shares");
+    }
+
+    private static MeanderException recoveredAtTheEnd() {
+        return conflict(
+                "the cluster has been recovered during the restore's last step, and may have lost items of any part."
+                        + " Run the restore again, with all its shares. If that finds none to resume, first drop what was loaded");
+    }
+
     private long lastRecovery() {
+        return lastRecovery(client);
+    }
+
+    private static long lastRecovery(MeanderClient client) {
         return client.readMap(map -> map.routes(new Span(Key.FIRST, Key.CONTROL)).stream()
                 .mapToLong(route -> Ids.epochOf(route.generation()))
                 .max()

@@ -11,6 +11,7 @@ import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.IndexEntries;
 import dev.meander.transfer.Definitions;
 import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
@@ -21,8 +22,10 @@ import dev.meander.wire.AccessTable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -72,10 +75,11 @@ public final class Restore {
         try (MeanderClient client = connect.get()) {
             int servers = client.readMap(ClusterMap::serverCount);
             Retry retry = new Retry(servers);
-            Ledger ledger = new Ledger(client, backup);
+            Ledger ledger = new Ledger(client, connect, backup);
             // Preparing may take long, so a cluster that is not empty fails first.
             retry.run(ledger::probe);
             backup.prepare(part -> part == 0 || isOwn(part));
+            retry.run(() -> requireRoomForIndexes(client));
             Sample sample = backup.sample();
             Ledger.Progress progress = retry.call(ledger::open);
             long number = progress.number();
@@ -110,13 +114,39 @@ public final class Restore {
             if (left.get() == 0) {
                 retry.run(() -> ledger.check(progress, backup.lasting()));
                 Layout.finish(client);
-                buildIndexes(client, retry, number);
-                for (String layer : backup.definitions().protectedLayers()) {
-                    retry.run(() -> Retry.await(client.async().setProtectedAs(number, layer, true)));
-                }
-                retry.run(() -> ledger.close(number));
+                define(client, retry, number);
+                // Those steps may have taken hours.
+                retry.run(() -> ledger.check(progress, backup.lasting()));
+                retry.run(() -> ledger.close(progress));
             }
             return left.get();
+        }
+    }
+
+    private void requireRoomForIndexes(MeanderClient client) {
+        Set<Definitions.Index> all = new HashSet<>(backup.definitions().indexes());
+        if (!all.isEmpty()) {
+            Retry.await(client.async().indexes())
+                    .forEach(index -> all.add(new Definitions.Index(index.layer(), index.field())));
+        }
+        if (all.size() > IndexEntries.MAX_INDEXES) {
+            throw new MeanderException(
+                    ErrorCode.CONFLICT,
+                    "a cluster has at most " + IndexEntries.MAX_INDEXES
+                            + " indexes, and with those to restore it would have " + all.size()
+                            + ". This run has written nothing. Remove some, and run it again");
+        }
+    }
+
+    private void define(MeanderClient client, Retry retry, long number) throws IOException {
+        try {
+            buildIndexes(client, retry, number);
+            for (String layer : backup.definitions().protectedLayers()) {
+                retry.run(() -> Retry.await(client.async().setProtectedAs(number, layer, true)));
+            }
+        } catch (MeanderException e) {
+            throw new MeanderException(
+                    e.code(), e.getMessage() + ". If the restore is unfinished, run the same command again to resume");
         }
     }
 
@@ -157,7 +187,7 @@ public final class Restore {
             try (MeanderClient client = connect.get()) {
                 buildIndexes(client, new Retry(client.readMap(ClusterMap::serverCount)), 0);
             } catch (MeanderException e) {
-                if (e.code() != ErrorCode.UNAUTHORIZED) {
+                if (e.code() != ErrorCode.UNAUTHORIZED && e.code() != ErrorCode.TOO_LARGE) {
                     throw e;
                 }
                 notes.accept("The layer's indexes are left out: " + e.getMessage());

@@ -20,14 +20,15 @@ public final class TotalCount {
     }
 
     public void start() {
-        start("");
+        start("", false);
     }
 
-    /** With the count of this layer among the figures. */
-    public void start(String layer) {
+    /** With the count of this layer among the figures, or that of its items without a time to live. */
+    public void start(String layer, boolean onlyLasting) {
         LocateRequest question = LocateRequest.newBuilder()
                 .setCountItems(true)
                 .setCountLayer(layer)
+                .setOnlyLasting(onlyLasting)
                 .build();
         new HomeTour(scope, question, (start, reply) -> count += figure.applyAsLong(reply), () -> onCount.accept(count))
                 .start();

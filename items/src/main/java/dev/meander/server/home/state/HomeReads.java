@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -109,11 +110,24 @@ public final class HomeReads {
         LayerCounts counts = state.counts();
         if (counts.whenKnown(then)) {
             counters.count(HOME_STRETCHES_READ);
-            replicas.persistence().read(home, new LayerCounts.Census(), counts::addStored, () -> {
+            replicas.persistence().read(home, new LayerCounts.Census(HomeRow::exists), counts::addStored, () -> {
                 state.forgetCounts();
                 counts.giveUp();
             });
         }
+    }
+
+    /** Gives how many items of a layer have no deadline now, or nothing if the replica cannot be read or has split meanwhile. */
+    public void countLasting(Replica home, String layer, Consumer<OptionalLong> then) {
+        Span span = home.span();
+        counters.count(HOME_STRETCHES_READ);
+        replicas.persistence()
+                .read(
+                        home,
+                        new LayerCounts.Census(row -> row.exists() && row.deadline() == 0),
+                        census -> then.accept(
+                                home.span().equals(span) ? OptionalLong.of(census.of(layer)) : OptionalLong.empty()),
+                        () -> then.accept(OptionalLong.empty()));
     }
 
     /** Goes on looking for the rows outside memory that have expired by this time, or soon will. */

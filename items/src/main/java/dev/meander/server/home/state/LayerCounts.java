@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * How many items of each layer one home has. It is made when first asked for, so homes that nobody counts pay nothing.
@@ -27,13 +28,20 @@ public final class LayerCounts {
     /** Counts stored rows, on a thread of the disk. */
     static final class Census implements Disk.RowReader {
         private final LayerCounts found = new LayerCounts();
+        private final Predicate<HomeRow> counted;
+
+        Census(Predicate<HomeRow> counted) {
+            this.counted = counted;
+        }
+
+        long of(String layer) {
+            return found.of(layer);
+        }
 
         @Override
         public void row(Key key, byte[] name, byte[] value) {
             if (!KeySegment.isSegment(name)) {
-                found.add(
-                        new ItemName(name),
-                        HomeRow.decode(ByteBuffer.wrap(value)).exists() ? 1 : 0);
+                found.add(new ItemName(name), counted.test(HomeRow.decode(ByteBuffer.wrap(value))) ? 1 : 0);
             }
         }
     }

@@ -114,6 +114,9 @@ public final class LocateService {
 
         long madeAt;
 
+        /** What the disk has said, if {@link #needsCensus}. */
+        OptionalLong lasting = OptionalLong.empty();
+
         Call(Replica home, Key key, @Nullable ItemName name, LocateRequest request, Caller reply) {
             this.home = home;
             this.key = key;
@@ -165,6 +168,11 @@ public final class LocateService {
                 done.accept(key);
             } else if (name != null) {
                 reads.fetch(home, name, _ -> done.accept(key));
+            } else if (needsCensus(state)) {
+                reads.countLasting(home, request.getCountLayer(), count -> {
+                    lasting = count;
+                    done.accept(key);
+                });
             } else if (countsLayers()) {
                 reads.count(home, () -> done.accept(key));
             } else {
@@ -206,6 +214,9 @@ public final class LocateService {
                     return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
                 }
                 count(state, request, found.setNext(Wire.of(end)));
+                if (!request.getCountLayer().isEmpty()) {
+                    found.setCount(lasting.orElseGet(() -> state.counts().of(request.getCountLayer())));
+                }
                 if (request.getSurvey()) {
                     found.setStandby(state.restoreFence().isMirror())
                             .addAllProtectedLayers(state.cuts().policies.protectedLayers())
@@ -263,9 +274,14 @@ public final class LocateService {
                 return state.rows().knows(name);
             }
             if (countsLayers()) {
-                return state.knowsCounts();
+                return lasting.isPresent() || (state.knowsCounts() && !needsCensus(state));
             }
             return state.resident() || request.getCountItems() || hasNothingToList(state) || key.isBefore(readUpTo);
+        }
+
+        /** No home keeps count of each layer's deadlines, as only a restore asks for that. */
+        boolean needsCensus(HomeState state) {
+            return request.getOnlyLasting() && !request.getCountLayers() && countsLayers() && state.hasExpiring();
         }
 
         boolean countsLayers() {
@@ -322,9 +338,6 @@ public final class LocateService {
             if (state.restoreFence().closes(reply.getLayers(i).getLayer())) {
                 reply.removeLayers(i);
             }
-        }
-        if (!request.getCountLayer().isEmpty()) {
-            reply.setCount(state.counts().of(request.getCountLayer()));
         }
         reply.setItems(state.items())
                 .setLasting(state.lasting())
