@@ -295,6 +295,33 @@ class RequestKeyScenarioTest {
 
     @Test
     void afterARecoveryThatLostItsReceiptARepeatIsNotApplied() {
+        loseTheSecondBookingsReceipt();
+
+        long began = stage.world.now();
+        assertThat(code(repeat(booking(0, "k")))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(stage.world.now() - began).isLessThan(2000 * MILLIS);
+        assertThat(first(Write.patch("lockers", "l0").add("taken", 0)).fields()).containsEntry("taken", 2.0);
+        stage.world.runFor(120 * SECONDS);
+        assertThat(repeat(booking(0, "new")).fields()).containsEntry("taken", 3.0);
+    }
+
+    @Test
+    void norIsOneThatIsRepeatedUntilTheHomesDoubtIsOver() {
+        loseTheSecondBookingsReceipt();
+
+        for (int i = 0; i < 6; i++) {
+            assertThat(code(repeat(booking(0, "k")))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+            stage.world.runFor(SECONDS);
+            Machine leader = stage.leader(HOME);
+            leader.stop(false);
+            leader.start();
+            stage.world.runFor(50 * SECONDS);
+        }
+
+        assertThat(repeat(booking(0, "new")).fields()).containsEntry("taken", 3.0);
+    }
+
+    private void loseTheSecondBookingsReceipt() {
         use(new Stage(1, 6, Map.of("keys.retention-ms", "60000")));
         List<Machine> machines = stage.cluster.machines;
         first(booking(0, "early"));
@@ -308,13 +335,6 @@ class RequestKeyScenarioTest {
         stage.world.runFor(20 * SECONDS);
         new Operator(stage.cluster).recover();
         stage.world.runFor(5 * SECONDS);
-
-        long began = stage.world.now();
-        assertThat(code(repeat(booking(0, "k")))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-        assertThat(stage.world.now() - began).isLessThan(2000 * MILLIS);
-        assertThat(first(Write.patch("lockers", "l0").add("taken", 0)).fields()).containsEntry("taken", 2.0);
-        stage.world.runFor(120 * SECONDS);
-        assertThat(repeat(booking(0, "new")).fields()).containsEntry("taken", 3.0);
     }
 
     @Test

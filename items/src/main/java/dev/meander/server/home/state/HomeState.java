@@ -386,6 +386,9 @@ public final class HomeState implements RangeState {
         if (batch.hasKeyPeriods()) {
             keys.advance(batch.getKeyPeriods(), changes);
         }
+        for (int i = 0; i < batch.getDoubtedKeysCount(); i++) {
+            keys.addDoubted(batch.getDoubtedKeys(i), changes);
+        }
         for (Place done : batch.getDoneList()) {
             pending.remove(done.getVersion());
         }

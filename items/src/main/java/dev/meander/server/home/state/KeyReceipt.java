@@ -26,7 +26,7 @@ import java.util.stream.DoubleStream;
  */
 public record KeyReceipt(long request, int flags, long version, ByteString fields) {
     static final int IDENTITY_BYTES = 16;
-    static final int FIXED_BYTES = 32;
+    public static final int FIXED_BYTES = 32;
 
     private static final int FLAGS = 23;
     private static final int VERSION = 24;
@@ -164,7 +164,7 @@ public record KeyReceipt(long request, int flags, long version, ByteString field
         return degrees == 0 || Math.abs(degrees) == 180 ? DoubleStream.of(degrees, -degrees) : DoubleStream.of(degrees);
     }
 
-    /** A recovery has found that the ground never took the change, or has lost it. */
+    /** A recovery has found that the ground never took the change, or has lost it, or may have lost its receipt. */
     public boolean isUndone() {
         return version == 0;
     }

@@ -207,6 +207,11 @@ public final class KeyReceipts {
         indexLast(size);
     }
 
+    /** Its receipt is that of a write which was {@linkplain KeyReceipt#isUndone undone}. */
+    void addDoubted(ByteString digest, Changes changes) {
+        add(digest, new HomeRow.Receipt(0, 0, 0, false, false), changes);
+    }
+
     /** A pending change has a newer version, or with 0 will not be made. It may have had a key. */
     void renumber(long from, long to, Changes changes) {
         if (holdsAny()) {

@@ -200,7 +200,7 @@ final class HomeLog {
                         && toLog.isEmpty()
                         && toRenumber.isEmpty()
                         && !home.time.hasNews()
-                        && !home.keyed.isPeriodOver())) {
+                        && !home.keyed.hasNews())) {
             return;
         }
         List<ItemWrite> writes = toLog;

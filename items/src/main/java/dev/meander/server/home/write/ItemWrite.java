@@ -186,7 +186,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 ? HomeRow.NOWHERE
                 : Geo.cell(write.getLat(), write.getLon());
         row = home.state().table().get(name);
-        WriteResult settled = home.keyed.settle(write, row);
+        WriteResult settled = home.keyed.settle(name.layer(), terms().granted(), write, row);
         if (settled != null) {
             // Not at once, or a long queue of repeats would be answered by recursion.
             home.replicas.beforeFlush(() -> home.whenShown(() -> tell(settled)));

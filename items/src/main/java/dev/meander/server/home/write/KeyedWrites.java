@@ -3,7 +3,9 @@ package dev.meander.server.home.write;
 import static dev.meander.server.base.Counters.Event.WRITES_KEYS_FULL;
 import static dev.meander.server.base.Counters.Event.WRITES_REPLAYED;
 
+import com.google.protobuf.ByteString;
 import dev.meander.protocol.Clocks;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
@@ -16,6 +18,10 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +46,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A caller repeats within the retention, but its request may then wait in a gateway for any time. One that has waited for longer than
  * receipts outlast the retention, and finds none, is left in doubt. A refusal would say that its first try has changed nothing.
+ *
+ * <p>A key that a recovery has left in doubt never gets an outcome, so its caller may repeat it for any time. Each period in which it does
+ * gives the key a receipt of that doubt, which so outlasts the home's own.
  */
 final class KeyedWrites {
     /** A receipt outlasts the retention by the period in which it was made, and by these for a repeat that waits on its way. */
     private static final int SPARE_PERIODS = 2;
+
+    /** They go into one entry, and pile up while the home can log none. */
+    private static final int MAX_UNLOGGED_DOUBTS = 32_768;
 
     private static final WriteResult LOADING =
             failed(Wire.failure(Failure.Code.NOT_SENT, "the item's home is still reading its request keys"));
@@ -75,6 +87,11 @@ final class KeyedWrites {
 
     private long endingVersion;
 
+    /** By digest, the period in which it has last left a key in doubt, for as long as that receipt may be on its way. */
+    private final Map<ByteString, Integer> doubted = new HashMap<>();
+
+    private final List<ByteString> doubtsToLog = new ArrayList<>();
+
     /** See {@link KeyRoom#take}. */
     double fullestShare;
 
@@ -90,7 +107,7 @@ final class KeyedWrites {
 
     /** The answer to a write whose turn has come, or null if it is to be logged. */
     @Nullable
-    WriteResult settle(Write write, HomeRow row) {
+    WriteResult settle(String layer, Set<String> granted, Write write, HomeRow row) {
         // The client's own retry is answered from its stamp's receipt, and is no replay to its caller.
         if (write.getKeyDigest().isEmpty() || state.get().isRepeat(row, write.getClient(), write.getStamp())) {
             return null;
@@ -101,13 +118,16 @@ final class KeyedWrites {
         }
         KeyReceipt receipt = keys.find(write.getKeyDigest());
         if (receipt == null) {
-            return keys.isInDoubt() ? IN_DOUBT : mayHaveOutlastedItsReceipt(write) ? TOO_OLD : null;
+            if (keys.isInDoubt() || doubted.containsKey(write.getKeyDigest())) {
+                return keepInDoubt(layer, granted, write.getKeyDigest());
+            }
+            return mayHaveOutlastedItsReceipt(write) ? TOO_OLD : null;
         }
         if (!receipt.isOf(write)) {
             return OTHER_REQUEST;
         }
         if (receipt.isUndone()) {
-            return IN_DOUBT;
+            return keepInDoubt(layer, granted, write.getKeyDigest());
         }
         services.counters().count(WRITES_REPLAYED);
         WriteResult first = receipt.hadTooManyFields()
@@ -120,6 +140,18 @@ final class KeyedWrites {
         // A receipt does not say which condition it was.
         return (first.getFailure().getCode() == Failure.Code.CONFLICT ? replay.setFailure(FAILED_CONDITION) : replay)
                 .build();
+    }
+
+    private WriteResult keepInDoubt(String layer, Set<String> granted, ByteString digest) {
+        int period = state.get().keys().period();
+        if (doubted.getOrDefault(digest, -1) < period
+                && doubtsToLog.size() < MAX_UNLOGGED_DOUBTS
+                && services.version().current() >= Protocol.SINCE_0_8
+                && room.take(layer, granted, KeyReceipt.FIXED_BYTES, fullestShare)) {
+            doubted.put(digest, period);
+            doubtsToLog.add(digest);
+        }
+        return IN_DOUBT;
     }
 
     /** A gateway's fence is the only bound on when the caller sent the request. */
@@ -139,11 +171,15 @@ final class KeyedWrites {
                         services.counters(), WRITES_KEYS_FULL, "the server has no room for more request keys");
     }
 
+    boolean hasNews() {
+        return !doubtsToLog.isEmpty() || isPeriodOver();
+    }
+
     /**
      * Whether the next period is to be logged. One lasts until the ground has followed its writes. Until then no repeat of those can
      * be answered, and so their receipts must not age.
      */
-    boolean isPeriodOver() {
+    private boolean isPeriodOver() {
         KeyReceipts keys = state.get().keys();
         if (keys.notePeriod(services.loop().nanos()) < KeyReceipts.PERIOD_NANOS * Clocks.DRIFT
                 || proposedPeriod > keys.period()) {
@@ -157,7 +193,12 @@ final class KeyedWrites {
     }
 
     void addTo(HomeBatch.Builder batch) {
+        if (!doubtsToLog.isEmpty()) {
+            batch.addAllDoubtedKeys(doubtsToLog);
+            doubtsToLog.clear();
+        }
         if (isPeriodOver()) {
+            doubted.values().removeIf(period -> period < state.get().keys().period());
             proposedPeriod = state.get().keys().period() + 1;
             long kept = 1
                     + SPARE_PERIODS
