@@ -94,6 +94,22 @@ class PromotionScenarioTest {
     }
 
     @Test
+    void theStatusShowsAPromotionThatHasStoppedHalfWay() {
+        mirrorAndStop();
+        ask(client -> client.control(ControlRequest.newBuilder()
+                .setMirror(MirrorStep.newBuilder().setKind(MirrorStep.Kind.PROMOTE))
+                .build()));
+        source.world.runFor(5 * SECONDS);
+        assertThat(ask(client -> client.status()).getProblemsList())
+                .anyMatch(problem -> problem.getRemedy().contains("`meander promote` again"));
+
+        ask(client -> new Standby(client).promote());
+        source.world.runFor(3 * SECONDS);
+
+        assertThat(ask(client -> client.status()).getProblemsList()).isEmpty();
+    }
+
+    @Test
     void aMirrorsDropNeedsNoLiftOfTheProtection() {
         call(source, client -> client.setProtected("bikes", true)).join();
         long number = mirrorAndStop();

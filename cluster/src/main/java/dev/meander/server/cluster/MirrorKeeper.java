@@ -67,6 +67,11 @@ final class MirrorKeeper {
         MirrorState state = host.mirror();
         // A recovery of this range forgets the mirror, so the others' word counts until a promotion.
         if (state.getPromoted()) {
+            if (status.hasMirror()) {
+                status.addProblems(Problems.problem(
+                        "A promotion is unfinished, so writes are refused.",
+                        "If none is running, run `meander promote` again."));
+            }
             status.clearMirror();
         } else if (state.getNumber() != 0) {
             long until = host.map().lastRecovery() > state.getEpoch()
