@@ -465,6 +465,20 @@ class DropScenarioTest extends DropScenarios {
         assertRefillStays(stage);
     }
 
+    @Test
+    void aNameFromBeforeARecoveryOfItsHomeDropsNothingMore() {
+        Stage stage = withGroundApart();
+        List<DiskImage> before = images(stage);
+        String name = call(stage, client -> client.nameDrop("bikes")).join();
+        assertThat(call(stage, client -> client.dropLayer("bikes", name))).isCompletedWithValue((long) BIKES);
+        stage.populate(BIKES);
+
+        recoverFrom(stage, "o", before, _ -> {});
+
+        assertThat(call(stage, client -> client.dropLayer("bikes", name))).isCompletedExceptionally();
+        assertThat(bikes(stage)).hasSize(BIKES);
+    }
+
     /** The own home has the cut. The distant one starts empty, or is mended by a second run. */
     @ParameterizedTest
     @ValueSource(strings = {"damaged", "wiped", "interrupted"})

@@ -78,6 +78,23 @@ class LateRequestScenarioTest {
         assertThat(await(client.get("bikes", "new"))).isPresent();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-3600, 3600})
+    void aLeapOfTheClockChangesNoKeyedWritesAge(long seconds) {
+        Write add = Write.patch("bikes", "b").add("rides", 1).key("k");
+        await(client.write(Write.put("bikes", "b", 1, 2, new byte[0])));
+        await(gateway.client.get("bikes", "b"));
+        stage.world.runFor(25 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(false));
+        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(seconds * SECONDS));
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(5 * SECONDS);
+
+        assertThat(failureOf(late.write(add))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        AsyncClient prompt = gateway.client.onBehalfOf(new SentAt(gateway.loop.nanos()));
+        assertThat(await(prompt.write(add)).replayed()).isFalse();
+    }
+
     private void restartTheLayersLeader() {
         Machine leader = stage.leader(LayerNames.homeKey("bikes"));
         leader.stop(false);

@@ -1,7 +1,5 @@
 package dev.meander.client.internal;
 
-import dev.meander.client.ErrorCode;
-import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.Locate;
 import dev.meander.protocol.LayerNames;
@@ -30,9 +28,7 @@ public record PolicyCall(Scope scope, String layer, Consumer<Boolean> done) {
                 .setProtects(protects)
                 .setRevision(from.getRevision())
                 .setRestore(restore);
-        scope.reword(error -> error.code() == ErrorCode.UNAVAILABLE
-                ? Errors.onLoop(ErrorCode.OUTCOME_UNKNOWN, "the policy may or may not change: " + error.getMessage())
-                : error);
+        scope.doubt("the policy may or may not change: ");
         ask(PolicyRequest.newBuilder().setChange(change), policy -> {
             if (policy.getProtects() == protects) {
                 done.accept(protects);

@@ -230,6 +230,13 @@ public final class Scope {
         this.rewording = rewording;
     }
 
+    /** For a call whose change may have been made. An outage or an overload may then have stopped only its repeat, or its wait. */
+    public void doubt(String words) {
+        reword(error -> error.code() == ErrorCode.UNAVAILABLE || error.code() == ErrorCode.OVERLOADED
+                ? Errors.onLoop(ErrorCode.OUTCOME_UNKNOWN, words + error.getMessage())
+                : error);
+    }
+
     /** Counts memory until the call ends, and fails the call if there is none. */
     public void hold(long bytes) {
         holdInAll(heldBytes + bytes);

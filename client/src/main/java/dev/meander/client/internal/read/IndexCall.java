@@ -89,7 +89,7 @@ public final class IndexCall {
         if (!begun) {
             // Even if there is nothing to change: that tests the caller's right, and stops any earlier change on its
             // way.
-            doubt("the index may or may not change: ");
+            scope.doubt("the index may or may not change: ");
             send(IndexRequest.newBuilder()
                     .setChange(IndexChange.newBuilder()
                             .setField(field)
@@ -107,7 +107,7 @@ public final class IndexCall {
 
     private void await(IndexReply reply, long number) {
         String goesOn = "the index is still being " + (removes ? "removed" : "built") + ": ";
-        doubt(goesOn);
+        scope.doubt(goesOn);
         if (!reply.containsObstacles(number)) {
             scope.renew();
         } else if (scope.nanosLeft() <= pauseNanos) {
@@ -116,11 +116,5 @@ public final class IndexCall {
         }
         scope.cluster.loop.schedule(pauseNanos, this::start);
         pauseNanos = Math.min(MAX_PAUSE_NANOS, pauseNanos + pauseNanos / 2);
-    }
-
-    private void doubt(String words) {
-        scope.reword(error -> error.code() == ErrorCode.UNAVAILABLE
-                ? Errors.onLoop(ErrorCode.OUTCOME_UNKNOWN, words + error.getMessage())
-                : error);
     }
 }
