@@ -10,8 +10,10 @@
 
 Merging after any gap would be wrong: it would keep every grant that was revoked while the archive was away. That can still happen if the control range is also lost in that time. It is then as with a backup, which is why `--grants` is a step of its own.
 
+A file of 0.7.0 names no epoch of the homes. That was at first taken for the present one, so the policies and indexes that a recovery had lost just before the first start of 0.8.0 were still overwritten. It now counts as 0.
+
 With shares, the definitions now come from the share that has run last, and not from the first.
 
 **Cost.** Three more members in the file, which 0.7.0 ignores.
 
-**Test.** `ArchiveScenarioTest.whatARecoveryLosesStaysInTheDefinitionsUntilTheClusterHasHadItAgain`.
+**Test.** `ArchiveScenarioTest.whatARecoveryLosesStaysInTheDefinitionsUntilTheClusterHasHadItAgain` and `soDoesAPolicyInAFileThatNamesNoEpoch`.

@@ -26,6 +26,7 @@ import dev.meander.sim.load.Archivist;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.transfer.Definitions;
+import dev.meander.transfer.SealedJson;
 import dev.meander.transfer.archive.Archive;
 import dev.meander.transfer.archive.Archiver;
 import dev.meander.transfer.archive.ShareFolder;
@@ -448,6 +449,31 @@ class ArchiveScenarioTest {
             assertThat(folder.definitions().read().grantTable().getGrantsList())
                     .extracting(AccessGrant::getName)
                     .containsExactly("shop");
+        }
+    }
+
+    /** The file as 0.7.0 wrote it. */
+    public record Released(int format, Definitions definitions) {}
+
+    @Test
+    void soDoesAPolicyInAFileThatNamesNoEpoch(@TempDir Path dir) throws IOException {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.populate(BIKES);
+        for (Machine lost : stage.cluster.machines.subList(1, 3)) {
+            lost.stop(true);
+            lost.wipe();
+            lost.start();
+        }
+        stage.world.runFor(10 * SECONDS);
+        var _ = new Operator(stage.cluster).recover();
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            Released saved = new Released(1, new Definitions(List.of(), List.of("vault"), null));
+            Files.write(dir.resolve("archive.definitions.json"), new SealedJson("archive", "", 1).encode(saved));
+            folder.definitions().keep(new PatientCalls(stage.client.loop, _ -> {}), stage.client.client, () -> {});
+            stage.world.runFor(20 * SECONDS);
+
+            assertThat(dir.resolve("archive.definitions.json")).content().doesNotContain("\"epoch\" : null");
+            assertThat(folder.definitions().read().protectedLayers()).containsExactly("vault");
         }
     }
 

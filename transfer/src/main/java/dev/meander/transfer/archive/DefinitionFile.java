@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +136,8 @@ public final class DefinitionFile {
                             .thenApply(layers -> Map.entry(homes.join().epoch(), layers));
                 },
                 found -> {
-                    boolean recovered = body.epoch != null && !body.epoch.equals(found.getKey());
+                    // A file that names no epoch may be from before any recovery.
+                    boolean recovered = !found.getKey().equals(Objects.requireNonNullElse(body.epoch, 0L));
                     update(found.getValue().withGrants(body.definitions.grants()), found.getKey(), recovered, true);
                     calls.after(PAUSE_NANOS, () -> followLayers(calls, client, () -> {}));
                     then.run();
