@@ -305,6 +305,7 @@ public final class Node {
             return;
         }
         loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
+        requestChecks.tick(loop.nanos() + config.settings().nanos(Setting.TICK_MS));
         if (shownCluster() != host.cluster() || recovery.isWaking()) {
             return;
         }

@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
 final class RequestChecks {
+    /** A tick that is later than this shows a stall, and not a collection. */
+    private static final long STALL_NANOS = 30_000_000;
+
+    private static final long NEVER = Long.MIN_VALUE;
+
     private final Services services;
     private final CallMonitor monitor;
     private final LargeReads largeReads;
@@ -33,10 +38,39 @@ final class RequestChecks {
     private volatile Warmth warmth = Warmth.WARM;
     private volatile @Nullable String whyNoReads;
 
+    private long tickDueNanos = Long.MAX_VALUE;
+    private long wokeNanos = NEVER;
+
     RequestChecks(Services services, CallMonitor monitor) {
         this.monitor = monitor;
         this.services = services;
         this.largeReads = new LargeReads(services.settings().heap().readsInProgress());
+    }
+
+    /** From the loop, which has just set its next tick for that time. */
+    void tick(long nextNanos) {
+        wokeNanos = wokeBy(services.loop().nanos());
+        tickDueNanos = nextNanos;
+    }
+
+    /** When the loop last came out of a stall, as far as its ticks show. */
+    private long wokeBy(long nowNanos) {
+        return nowNanos - STALL_NANOS > tickDueNanos ? nowNanos : wokeNanos;
+    }
+
+    /**
+     * A gateway's request is late whatever has held it up. Any other is only if this server has stood still since it was due. Where
+     * the way is slow or the server busy, a second trip would take as long, and cost the main job its time.
+     */
+    private boolean isReadLate(Message request, long arrivedNanos) {
+        if (services.clock().at(arrivedNanos) <= request.getLatestClock()) {
+            return false;
+        }
+        boolean ofGateway = request.getWrite().getWritesList().stream().anyMatch(write -> write.getCaller() != 0);
+        long woke = wokeBy(arrivedNanos);
+        return ofGateway
+                || !request.hasWrite()
+                || (woke != NEVER && services.clock().at(woke) > request.getLatestClock());
     }
 
     /** Null if the request goes no further, in which case it has had any reply that it gets. */
@@ -169,7 +203,7 @@ final class RequestChecks {
         if (request.hasRecovery() && link.version() < leastVersionFor(request.getRecovery())) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }
-        if (request.getLatestClock() != 0 && services.clock().at(ticket.arrivedNanos()) > request.getLatestClock()) {
+        if (request.getLatestClock() != 0 && isReadLate(request, ticket.arrivedNanos())) {
             Failure late = Wire.failure(Failure.Code.NOT_SENT, "the request took too long to reach the server");
             return Message.newBuilder().setFailure(late.toBuilder().setCause(Wire.LATE));
         }
