@@ -15,7 +15,7 @@ The [fence](../write-fence.md) compares beginnings, but only gateways' writes ha
 
 ## Fix
 
-- **Every client says how long its write has waited,** and has a request turned back that its server reads over 50 ms late. A write whose version is over 20 ms past its beginning leaves a mark, as gateways' writes always do.
+- **Every client says how long its write has waited,** and has a request turned back that a stall of its server has made over 50 ms late. A write whose version is over 20 ms past its beginning leaves a mark, as gateways' writes always do.
 - **Whatever erases rows hands their beginnings to the layer.** A delete does for its row, and a drop for all writes of the layer.
 - One function, `WriteFence.judge`, gives the verdict.
 
@@ -38,7 +38,21 @@ The stamp would have been a beginning that costs nothing. But it is too low afte
 
 Each write has 8 more bytes in its home's log, and about 3 on its way there. One that is logged late, and each conflict, takes 25 more in its row for 30 s. A gateway's write is no longer copied to add its beginning.
 
-A request of writes that a server reads over 50 ms late is now sent twice by Java clients too. That adds a round trip to writes that were late already.
+A Java client's request that has lain in a stalled server's socket is now sent twice.
+
+At first every late request was turned back, as a gateway's is. That failed 13 calls in `SlowNetworkScenarioTest`, since on a slow link the second trip is as slow as the first. Now a server does it only if one of its ticks has come over 30 ms late since the request was due.
+Two more scenarios had failed with the first form and pass with this, `PauseScenarioTest` and `OutageScenarioTest.writesGoOnThoughMostOfTheSampleIsDead`. We did not trace those, and other small changes of timing also mended the first.
+
+The first form ran on a quiet machine, with the [new windows](crossing-moves-deadlocked.md) and the [counting of memory](../uncounted-memory.md), in turns with 0.7.0. That was 768a77f6: three servers, the peak mix, and no failed call.
+
+| Three runs each | 0.7.0 | That build |
+|---|---|---|
+| At 108,000: server µs an operation | 112.7, 104.0, 105.0 | 98.7, 105.3, 105.0 |
+| At 260,000: the same | 55.1, 57.1, 56.6 | 57.0, 57.2, 58.0 |
+| Query p99 there, ms | 7.0, 6.6, 8.1 | 8.3, 6.6, 11.5 |
+| Write p99 there, ms | 66, 72, 78 | 86, 73, 127 |
+
+The tails at 260,000 were higher in all three pairs, though the ranges overlap. The turning back is our first suspect, and the marks of late writes the second. The present form has not been timed.
 
 ## What remains
 
@@ -46,6 +60,8 @@ A drop and a bulk load still count from when their home takes them. If a failure
 
 - Several callers' drops join one cut by their stamps, some of them after the cut is logged. So a cut's beginning would have to be that of callers of whom it has not heard, and the stamp is the only safe bound.
 - A load's request would have to be turned back when it is read late, which in an import is nearly always. That would send the import twice.
+
+A Java client's write also counts as later than it was if the network has held it, or its server has stalled for too short a time to show in a tick, which can be up to 130 ms.
 
 A row keeps one beginning. With four events, a pipeline can be refused for its own write, if another caller's older put and delete have come between.
 

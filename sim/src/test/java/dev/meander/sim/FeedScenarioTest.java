@@ -48,6 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed through what happens to ranges and servers. {@code Stage.finish} holds each follower to its promises. */
@@ -732,9 +733,12 @@ class FeedScenarioTest {
 
     /** The cursor is behind the restored clocks, unless it has seen them leap. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void andDisksThatWereCopiedAtOneInstantWithoutABarrier(boolean leap) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void andDisksThatWereCopiedAtOneInstantWithoutABarrier(boolean leap, boolean milestones) {
         Stage stage = inTwoCities(new Stage(25, 3, Map.of()));
+        if (!milestones) {
+            giveNoMilestones(stage);
+        }
         Follower early = follow(stage, false);
         Follower late = follow(stage, false);
         Watcher watcher = watchAll(stage);
@@ -796,12 +800,7 @@ class FeedScenarioTest {
     @Test
     void aCursorFromBeforeTheUpgradeGoesOnAndIsThenEndedByARestore() {
         Stage stage = Stage.atVersion(Rollout.OLD.newest(), 35, 3, Map.of());
-        // As in the cursors of 0.6.0.
-        stage.cluster.network.setCensor(message -> message.hasHistoryReply()
-                ? message.toBuilder()
-                        .setHistoryReply(message.getHistoryReply().toBuilder().clearMilestone())
-                        .build()
-                : message);
+        giveNoMilestones(stage);
         Follower follower = follow(stage, false);
         stage.put(bike(0), PARIS);
         assertThat(follower.catchUp()).isNull();
@@ -1033,6 +1032,15 @@ class FeedScenarioTest {
                 .allSatisfy(page -> assertThat(
                                 call(stage, BIKES.after(page.join().cursor())).changes())
                         .isEmpty());
+    }
+
+    /** The cursors are then like those of 0.6.0. */
+    private static void giveNoMilestones(Stage stage) {
+        stage.cluster.network.setCensor(message -> message.hasHistoryReply()
+                ? message.toBuilder()
+                        .setHistoryReply(message.getHistoryReply().toBuilder().clearMilestone())
+                        .build()
+                : message);
     }
 
     private static void upgrade(Stage stage) {

@@ -127,7 +127,15 @@ class HinderedMergeScenarioTest {
         stage.finish();
     }
 
+    /** In the name of the run that its leader's server obeys. */
     private Message askAtBorder(RecoveryRequest.Builder request) {
+        RecoveryRequest.Builder survey = RecoveryRequest.newBuilder();
+        survey.getSurveyBuilder();
+        return callAtBorder(request.setRun(
+                callAtBorder(survey).getRecoveryReply().getSurvey().getRun()));
+    }
+
+    private Message callAtBorder(RecoveryRequest.Builder request) {
         Calls calls = new Calls(stage.client.loop, stage.cluster.network.attach(stage.client.loop));
         Message.Builder message = Message.newBuilder().setRecovery(request.setKey(Wire.of(border)));
         String address = stage.leader(border).computer.address();

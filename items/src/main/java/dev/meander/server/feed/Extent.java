@@ -13,6 +13,7 @@ import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.history.Coverage;
+import dev.meander.server.range.history.RangeHistory;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
@@ -180,8 +181,9 @@ final class Extent {
         undone |= request.getCheckMilestone() != 0
                 && replica.state().history().mayLack(request.getCheckMilestone(), part);
         answering = replica;
-        reply.setMilestone(
-                Math.max(reply.getMilestone(), replica.state().history().lastEntry()));
+        RangeHistory history = replica.state().history();
+        reply.setMilestone(Math.max(
+                reply.getMilestone(), request.getAddMilestone() ? history.lastEntry(part) : history.lastEntry()));
         if (isFirst() || last <= request.getAfter()) {
             return;
         }

@@ -73,11 +73,22 @@ record Lulls(List<Lull> list, long forgotten) {
                         forgotten);
     }
 
+    /** The latest time up to this one that is in no lull of these keys. */
+    long before(long time, Span keys) {
+        long outside = time;
+        for (Lull lull : list.reversed()) {
+            outside = contains(lull, outside, keys) ? lull.getAfter() : outside;
+        }
+        return outside;
+    }
+
+    private static boolean contains(Lull lull, long time, Span keys) {
+        return lull.getAfter() < time
+                && time <= lull.getThrough()
+                && Wire.span(lull.getSpan()).overlaps(keys);
+    }
+
     boolean mayContain(long time, Span keys) {
-        return time <= forgotten
-                || list.stream()
-                        .anyMatch(lull -> lull.getAfter() < time
-                                && time <= lull.getThrough()
-                                && Wire.span(lull.getSpan()).overlaps(keys));
+        return time <= forgotten || list.stream().anyMatch(lull -> contains(lull, time, keys));
     }
 }

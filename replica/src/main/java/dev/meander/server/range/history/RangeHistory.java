@@ -135,6 +135,11 @@ public final class RangeHistory {
         return Math.max(lastTime, lastMilestone);
     }
 
+    /** The same for some of its keys. After a merge, the last entry may be of the other part. */
+    public long lastEntry(Span keys) {
+        return lulls.before(lastEntry(), keys);
+    }
+
     /** Whether it is known to have had no record at this time, which must be closed. */
     public boolean wasSilentAt(long time) {
         return time > lastTime || silences.contain(time);

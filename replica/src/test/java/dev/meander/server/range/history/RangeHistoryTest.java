@@ -55,6 +55,17 @@ class RangeHistoryTest {
         assertThat(merged.mayLack(4 * DAY, EAST)).isFalse();
     }
 
+    /** That is what a cursor gets in a barrier, where no milestone is logged. */
+    @Test
+    void theLastEntryOfEachPartOfAMergedRangePassesForAMilestone() {
+        RangeHistory merged = merge(withRecordsAt(1), withRecordsAt(2, 3));
+
+        assertThat(merged.mayLack(merged.lastEntry(), WEST)).isTrue();
+        assertThat(merged.lastEntry(WEST)).isEqualTo(DAY);
+        assertThat(merged.lastEntry(EAST)).isEqualTo(3 * DAY);
+        assertThat(List.of(WEST, EAST)).noneMatch(keys -> merged.mayLack(merged.lastEntry(keys), keys));
+    }
+
     @Test
     void aMergeWithoutASilenceLeavesNothingBehind() {
         RangeHistory merged = merge(withRecordsAt(1), withRecordsAt(1, 2));
