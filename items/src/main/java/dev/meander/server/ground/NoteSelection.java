@@ -47,11 +47,11 @@ public final class NoteSelection {
 
     /** Looks at those that the range did not know to be complete before that time. */
     public void addFrom(GroundState range, long sinceNanos) {
-        // A crowd leaves thousands a second, and few concern this query, so the cheapest tests come first.
+        // A crowd leaves thousands a second, and few concern this page. The area, which may be costly, is asked last.
         range.forEachNoteSince(sinceNanos, layerBits, (page, end) -> {
-            if (!page.endsIn(end, area)
-                    || !origins.contains(page.origin(end))
-                    || safeDestinations.contains(page.destination(end))) {
+            if (!origins.contains(page.origin(end))
+                    || safeDestinations.contains(page.destination(end))
+                    || !page.endsIn(end, area)) {
                 return;
             }
             Note note = page.toWire(end);

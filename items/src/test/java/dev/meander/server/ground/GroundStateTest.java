@@ -9,6 +9,7 @@ import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
@@ -17,6 +18,8 @@ import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Note;
 import dev.meander.wire.Patch;
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
@@ -229,6 +232,20 @@ class GroundStateTest {
         assertThat(parts.getLast().noteBytes()).isEqualTo(noteBytes / 2);
         assertThat(parts.getLast().lastNotes(Map.of(BIKE, 1L)).get(BIKE).getVersion())
                 .isEqualTo(999);
+    }
+
+    /** A search has many pages, and an area may take a millisecond to ask. These pages have none to ask. */
+    @Test
+    void aPageAsksTheAreaOfNoNoteThatBeganElsewhereOrEndedInItsOwnGround() {
+        step(ground, arrive(1, 10));
+        step(ground, arrive(2, 100).setOrigin(WEST));
+        assertThat(notesSince(0)).containsExactly(2L);
+
+        for (Span answered : List.of(new Span(new Key(EAST, 0), new Key(EAST + 1, 0)), Span.GROUND)) {
+            QueryReply.Builder page = QueryReply.newBuilder().addAnswered(Wire.of(answered));
+            new NoteSelection(QueryRequest.getDefaultInstance(), null, page).addFrom(ground, 0);
+            assertThat(page.getNotesList()).isEmpty();
+        }
     }
 
     private Change.Builder forwarded(Change.Builder patch) {
