@@ -10,6 +10,7 @@ import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.CallCounter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Ticket;
 import dev.meander.wire.Failure;
@@ -63,7 +64,7 @@ final class CallMetrics {
     }
 
     /** Clients get over these by themselves, in any healthy cluster. */
-    private static final Set<String> ROUTINE = Set.of("misrouted", "stale_stamp");
+    private static final Set<String> ROUTINE = Set.of("misrouted", "stale_stamp", Wire.LATE);
 
     private final SlowCallLog slowCalls;
     private final Counter refusals;

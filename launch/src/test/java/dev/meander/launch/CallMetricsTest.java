@@ -96,6 +96,22 @@ class CallMetricsTest {
                 .containsExactlyInAnyOrder("read 10.0.0.9 invalid 1", "read 10.0.0.9 disk_full 2");
     }
 
+    @Test
+    void aRequestThatIsHandedBackAsLateIsNoFailureOnTheMap() {
+        monitor.answered(
+                LINK,
+                Message.newBuilder().setWrite(WriteRequest.getDefaultInstance()).build(),
+                Message.newBuilder()
+                        .setFailure(Wire.failure(Failure.Code.NOT_SENT, Wire.LATE, ""))
+                        .build(),
+                NOW);
+
+        Report.Builder report = Report.newBuilder();
+        monitor.addTally(report);
+        assertThat(report.getCalls().getRefusedList()).isEmpty();
+        assertThat(scrape()).contains("meander_server_refusals_total{call='write',cause='late'} 1");
+    }
+
     private String scrape() {
         return PrometheusTextFormatWriter.create()
                 .toDebugString(registry.scrape())

@@ -29,6 +29,7 @@ record WebFile(String path, String type, Supplier<byte[]> content) {
             of("map/activity.js", OWN + "activity.js"),
             of("map/changes.js", OWN + "changes.js"),
             of("map/curve.js", OWN + "curve.js"),
+            of("map/rings.js", OWN + "rings.js"),
             of("map/hot.js", OWN + "hot.js"),
             of("map/inspect.js", OWN + "inspect.js"),
             of("map/items.js", OWN + "items.js"),

@@ -1,15 +1,16 @@
-// Draws the outlines of a layer's shapes: those whose points are in view, and those that contain the middle of the view.
+// Draws the outlines of a layer's shapes: those whose points are in view, and those that contain the view's middle, a corner or the middle of a side.
 
-import {call, element, nearestCopy} from './view.js';
+import {ringsOf} from './rings.js';
+import {call, element} from './view.js';
 
 const STYLE = {weight: 1.5, color: '#ffe9a8', fillOpacity: 0.12, className: 'item shape'};
-/** A watch does not say which items are shapes. So many are read to find out whether the layer has any. */
-const SAMPLED = 20;
+/** A watch does not say which items are shapes, so each is read. Until one is, only so many that have changed are read again at a time. */
+const REREAD = 20;
 const PER_REQUEST = 50;
 const MAX_KEPT = 4000;
 
 export class Outlines {
-  /** By id: a version, and its geometry if it has one. They outlast a move of the view. */
+  /** By id: a version, and its geometry if it has one, the oldest first. They outlast a move of the view. */
   #known = new Map();
   #drawn = new Map();
   /** By id: the version of each item in view. */
@@ -49,22 +50,33 @@ export class Outlines {
 
   /** Reads the outlines that it lacks, and draws all. */
   async refresh(signal) {
-    const {lat, lng} = this.map.getCenter().wrap();
-    const query = new URLSearchParams({layer: this.layer, lat, lon: lng, values: false, versions: true});
-    const around = (await (await call(`v1/containing?${query}`, signal)).json()).items;
+    const around = (await Promise.all(this.#probes().map(place => this.#containing(place, signal)))).flat();
     this.#around = new Set(around.map(shape => shape.id));
     this.#hasShapes ||= around.length > 0;
     const wanted = new Map([...this.#inView, ...around.map(shape => [shape.id, shape.version])]);
-    const lacking = [...wanted].filter(([id, version]) => this.#known.get(id)?.version !== version).map(([id]) => id);
-    while (lacking.length > 0 && (this.#hasShapes || this.#known.size < SAMPLED)) {
-      const ids = lacking.splice(0, this.#hasShapes ? PER_REQUEST : SAMPLED);
+    const unread = [...wanted.keys()].filter(id => !this.#known.has(id));
+    const changed = [...this.#known].filter(([id, {version}]) => wanted.has(id) && wanted.get(id) !== version).map(([id]) => id);
+    const lacking = [...unread, ...this.#hasShapes ? changed : changed.slice(0, REREAD)];
+    while (lacking.length > 0) {
+      const ids = lacking.splice(0, PER_REQUEST);
       const reads = ids.map(id => ({op: 'get', layer: this.layer, id, preview: true}));
       for (const {id, version, geometry} of (await (await call('v1/reads', signal, {reads})).json()).results) {
+        this.#known.delete(id);
         if (id !== undefined) this.#known.set(id, {version, geometry});
         this.#hasShapes ||= geometry !== undefined;
       }
     }
     this.#draw();
+  }
+
+  #probes() {
+    const view = this.map.getBounds(), {lat, lng} = this.map.getCenter();
+    return [view.getSouth(), lat, view.getNorth()].flatMap(row => [view.getWest(), lng, view.getEast()].map(lon => L.latLng(row, lon).wrap()));
+  }
+
+  async #containing({lat, lng}, signal) {
+    const query = new URLSearchParams({layer: this.layer, lat, lon: lng, values: false, versions: true});
+    return (await (await call(`v1/containing?${query}`, signal)).json()).items;
   }
 
   #draw() {
@@ -76,20 +88,10 @@ export class Outlines {
     });
     this.#known.forEach((of, id) => {
       if (!of.geometry || !isShown(id) || this.#drawn.has(id)) return;
-      const {type, coordinates} = of.geometry;
-      const parts = (type === 'Polygon' ? [coordinates] : coordinates).map(rings => rings.map(ring => this.#unbroken(ring)));
-      const path = L.polygon(parts, STYLE).bindTooltip(element('span', '', id), {sticky: true});
+      const path = L.polygon(ringsOf(of.geometry, this.map.getCenter().lng), STYLE).bindTooltip(element('span', '', id), {sticky: true});
       this.#group.addLayer(path);
       path.bringToBack();
       this.#drawn.set(id, {path, of});
     });
-  }
-
-  /** An edge that jumps the antimeridian goes the short way, unless its ring was cut to a flat map. */
-  #unbroken(ring) {
-    const shift = nearestCopy(ring[0][0], this.map.getCenter().lng) - ring[0][0];
-    if (ring.some(([lon]) => Math.abs(lon) === 180)) return ring.map(([lon, lat]) => [lat, lon + shift]);
-    let last = ring[0][0] + shift;
-    return ring.map(([lon, lat]) => [lat, last = nearestCopy(lon, last)]);
   }
 }
