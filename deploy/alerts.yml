@@ -80,7 +80,7 @@ groups:
         # Clients try again or elsewhere, so this may fire before any call fails. The causes left out are not the server's.
         expr: >
           sum without (call)
-            (rate(meander_server_refusals_total{cause!~"misrouted|stale_stamp|invalid|too_large|unauthorized"}[1m])) > 1
+            (rate(meander_server_refusals_total{cause!~"misrouted|stale_stamp|invalid|too_large|unauthorized|grant_limit"}[1m])) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -9,7 +9,9 @@ tests:
       - {series: 'meander_cluster_serving{instance="a"}', values: 1x10}
       - {series: 'meander_cluster_problems{instance="a"}', values: 0x7 1 1 0}
       - {series: 'meander_gateway_request_seconds_count{outcome="not_found"}', values: 0+100x10}
+      - {series: 'meander_gateway_request_seconds_count{outcome="grant_limit"}', values: 0+100x10}
       - {series: 'meander_server_refusals_total{call="query",cause="misrouted"}', values: 0+900x10}
+      - {series: 'meander_server_refusals_total{call="query",cause="grant_limit"}', values: 0+900x10}
       - {series: 'meander_server_refusals_total{call="query",cause="overloaded"}', values: 0x5 9000x5}
       - {series: meander_server_loop_delay_seconds_sum, values: 0+1x10}
       - {series: meander_server_sync_seconds_sum, values: 0+30x10}

@@ -20,6 +20,7 @@ import dev.meander.client.Write;
 import dev.meander.launch.Ports;
 import dev.meander.net.Security;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.LayerNames;
 import dev.meander.wire.ClusterStatus;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -483,6 +484,51 @@ class GrantsTest {
         } finally {
             stop();
             start();
+        }
+    }
+
+    @Test
+    void aRedisCommandThatBeginsWithinTheLimitIsServedWholeAndARefusalIsNoFailureOfTheCluster() throws Exception {
+        grant("punts", "read,write");
+        limit("punts", "--writes-per-s=1");
+        Thread.sleep(4 * AccessGrants.GATEWAY_RENEWAL.toMillis());
+        String members = IntStream.range(0, 300).mapToObj(i -> " 2 1 m" + i).collect(Collectors.joining());
+
+        try (Socket redis = redis("punts")) {
+            assertThat(say(redis, "GEOADD punts" + members)).isEqualTo(":300");
+            assertThat(say(redis, "ZREM punts m1 m2"))
+                    .startsWith("-ERR overloaded")
+                    .contains("over their limit");
+        }
+        assertThat(http("punts", "DELETE /v1/layers/punts/items/m1")).startsWith("429");
+
+        assertThat(http("read", "GET /metrics"))
+                .contains("outcome=\"grant_limit\",protocol=\"resp\"", "outcome=\"grant_limit\",protocol=\"http\"");
+        as("write", "drop", "punts").ok();
+    }
+
+    @Test
+    void theStatusTellsNoGrantWhichLayerIsBeingRestored() throws Exception {
+        grant("canoes", "read");
+        Thread.sleep(4 * AccessGrants.GATEWAY_RENEWAL.toMillis());
+        try (MeanderClient admin = connect("admin");
+                MeanderClient granted = connect("canoes")) {
+            long restore = admin.write(Write.put(LayerNames.RESTORE, "progress", -90, 0, new byte[0]))
+                    .version();
+            admin.async().beginRestore(restore, "takeovers").join();
+            try {
+                while (!http("read", "GET /v1/status").contains("the layer takeovers")) {
+                    Thread.sleep(100);
+                }
+                assertThat(List.of(
+                                http("canoes", "GET /v1/status"),
+                                granted.status().toString()))
+                        .allSatisfy(status -> assertThat(status)
+                                .contains("restore of one layer")
+                                .doesNotContain("takeovers"));
+            } finally {
+                admin.dropLayer(LayerNames.RESTORE);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import dev.meander.wire.AccessGrant;
 import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessRequest;
 import dev.meander.wire.AccessTable;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.GrantLimits;
 import dev.meander.wire.GrantUse;
@@ -75,6 +76,16 @@ public final class AccessGrants {
 
     public long revision() {
         return revision;
+    }
+
+    /** Takes out of a status all that names a layer or another caller. */
+    public static ClusterStatus.Builder hideOthers(ClusterStatus.Builder status) {
+        for (ClusterStatus.Problem.Builder problem : status.getProblemsBuilderList()) {
+            if (!problem.getWhatForGrants().isEmpty()) {
+                problem.setWhat(problem.getWhatForGrants());
+            }
+        }
+        return status.clearActivity().clearLayers();
     }
 
     public static byte[] digest(String token) {

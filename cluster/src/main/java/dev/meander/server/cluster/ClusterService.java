@@ -120,10 +120,7 @@ public final class ClusterService {
     private static Message.Builder forGrant(Message answer) {
         Message.Builder shown = answer.toBuilder();
         if (answer.getControlReply().hasStatus()) {
-            shown.getControlReplyBuilder()
-                    .getStatusBuilder()
-                    .clearActivity()
-                    .clearLayers()
+            AccessGrants.hideOthers(shown.getControlReplyBuilder().getStatusBuilder())
                     .getRangesBuilderList()
                     .forEach(ClusterStatus.Range.Builder::clearFocus);
         }

@@ -271,13 +271,18 @@ final class Problems {
                     "If none is running, run `meander recover` again."));
         }
         if (inRestore) {
-            problems.add(problem(
-                    restoreLayer.isEmpty()
-                            ? "The restore of a backup is unfinished, so reads and writes fail."
-                            : "The restore of the layer " + restoreLayer
-                                    + " is unfinished, so its reads and writes fail.",
+            Problem.Builder unfinished = problem(
+                    "The restore of a backup is unfinished, so reads and writes fail.",
                     "If none is running, run the same `meander restore` again. To give it up, run `meander drop "
-                            + LayerNames.RESTORE + "`, and then drop the layers that it has loaded."));
+                            + LayerNames.RESTORE + "`, and then drop the layers that it has loaded.")
+                    .toBuilder();
+            if (!restoreLayer.isEmpty()) {
+                String what = "The restore of %s is unfinished, so its reads and writes fail.";
+                unfinished
+                        .setWhat(what.formatted("the layer " + restoreLayer))
+                        .setWhatForGrants(what.formatted("one layer"));
+            }
+            problems.add(unfinished.build());
         }
         add(withoutMajority, "Ranges without a majority, whose queries and writes fail", bringBack(needed));
         add(

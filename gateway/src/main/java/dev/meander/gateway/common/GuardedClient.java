@@ -1,5 +1,6 @@
 package dev.meander.gateway.common;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.meander.client.Answer;
 import dev.meander.client.AsyncClient;
@@ -83,6 +84,13 @@ public final class GuardedClient {
     /** For every call that changes something. */
     public GuardedClient onBehalfOf(RequestSource request) {
         return new GuardedClient(client.onBehalfOf(request), watcher, bearer, writeLimit, channel, requestId);
+    }
+
+    /** For a command of so many writes. The caller's limit admits or refuses them all with the first. */
+    public GuardedClient forWrites(int count) {
+        Supplier<Optional<MeanderException>> refusal =
+                Suppliers.memoize(() -> Optional.ofNullable(writeLimit.apply(count)));
+        return new GuardedClient(client, watcher, bearer, _ -> refusal.get().orElse(null), channel, requestId);
     }
 
     public Principal caller() {
@@ -284,8 +292,7 @@ public final class GuardedClient {
 
     /** Which server's count rises with a write would show a bound too. */
     private static ClusterStatus withoutLoads(ClusterStatus status) {
-        ClusterStatus.Builder bare =
-                status.toBuilder().clearRanges().clearActivity().clearLayers();
+        ClusterStatus.Builder bare = AccessGrants.hideOthers(status.toBuilder()).clearRanges();
         bare.getNodesBuilderList()
                 .forEach(node ->
                         node.clearItems().clearBytes().clearWork().clearCalls().clearFootprint());

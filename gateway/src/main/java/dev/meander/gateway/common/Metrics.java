@@ -1,8 +1,9 @@
 package dev.meander.gateway.common;
 
-import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.StageTimes;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.ClusterStatus;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -74,11 +75,15 @@ public final class Metrics {
     public void record(
             String protocol,
             String call,
-            @Nullable ErrorCode error,
+            @Nullable MeanderException error,
             long startNanos,
             Consumer<SlowCallLog.Line> details) {
         long nanos = System.nanoTime() - startNanos;
-        String outcome = error == null ? "ok" : error.label();
+        String outcome = error == null
+                ? "ok"
+                : error.retryAfter().isPositive()
+                        ? Wire.GRANT_LIMIT
+                        : error.code().label();
         requests.labelValues(protocol, call, outcome).observe(nanos / 1e9);
         slowCalls.record(call, nanos, line -> details.accept(line.add("outcome", outcome)));
     }

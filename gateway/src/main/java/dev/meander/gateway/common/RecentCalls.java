@@ -1,6 +1,7 @@
 package dev.meander.gateway.common;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.net.RemoteAddress;
 import dev.meander.protocol.CallCounter;
 import dev.meander.protocol.CallHistory;
@@ -24,10 +25,13 @@ public final class RecentCalls {
     private final CallHistory history = new CallHistory(sampledNanos, CallHistory.CHARTED_NANOS);
 
     /** {@code client} is null for a caller that has not been let in. */
-    public void record(@Nullable GuardedClient client, Channel channel, @Nullable ErrorCode error, long nanos) {
+    public void record(@Nullable GuardedClient client, Channel channel, @Nullable MeanderException error, long nanos) {
         counter.ended(nanos);
-        if (error != null && FAILURES.contains(error)) {
-            counter.refused(client == null ? "" : client.grant(), RemoteAddress.of(channel), error.label());
+        if (error != null && FAILURES.contains(error.code())) {
+            counter.refused(
+                    client == null ? "" : client.grant(),
+                    RemoteAddress.of(channel),
+                    error.code().label());
         }
     }
 

@@ -153,7 +153,7 @@ final class EventStream {
                     .add("event: error\ndata: ")
                     .add(Json.error(error))
                     .add("\n\n");
-            exchange.endStream(TYPE, Unpooled.wrappedBuffer(text.take()), error.code());
+            exchange.endStream(TYPE, Unpooled.wrappedBuffer(text.take()), error);
         } else {
             exchange.fail(thrown);
         }

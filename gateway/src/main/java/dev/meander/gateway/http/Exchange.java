@@ -69,7 +69,7 @@ final class Exchange {
     private @Nullable Bytes body;
     private @Nullable Runnable onWake;
     private @Nullable Gzip gzip;
-    private @Nullable ErrorCode partFailed;
+    private @Nullable MeanderException partFailed;
     private List<String> layers = List.of();
     private long heldBytes;
     private boolean packedBody;
@@ -162,7 +162,7 @@ final class Exchange {
     }
 
     /** For the metrics of a call that has failed in part, though its reply will be a 200. */
-    void setPartFailed(ErrorCode error) {
+    void setPartFailed(MeanderException error) {
         partFailed = error;
     }
 
@@ -238,7 +238,7 @@ final class Exchange {
         return response;
     }
 
-    void send(FullHttpResponse response, @Nullable ErrorCode error) {
+    void send(FullHttpResponse response, @Nullable MeanderException error) {
         try {
             // A write's reply must go, whatever it takes, since a refusal would say that nothing was written.
             if (error == null && requireNonNull(route).access() != Access.WRITE) {
@@ -297,7 +297,7 @@ final class Exchange {
     }
 
     /** Ends a stream with a part that tells of its failure. Without a last chunk, some clients discard what they have yet to read. */
-    void endStream(String type, ByteBuf part, ErrorCode error) {
+    void endStream(String type, ByteBuf part, MeanderException error) {
         keepAlive = false;
         partFailed = error;
         stream(type, part, true);
@@ -331,12 +331,12 @@ final class Exchange {
         if (streaming) {
             // No last chunk, and a reset where HTTP/1.0 would take a plain close for the end.
             connection.reset();
-            complete(error.code());
+            complete(error);
             return;
         }
         FullHttpResponse response = response(refusal.status, JSON, Unpooled.wrappedBuffer(Json.error(error)));
         refusal.fields.forEach(response.headers()::set);
-        send(response, error.code());
+        send(response, error);
     }
 
     /** Runs the task once, when the connection is next writable or has closed. */
@@ -410,7 +410,7 @@ final class Exchange {
                 .set("x-content-type-options", "nosniff");
     }
 
-    private void complete(@Nullable ErrorCode error) {
+    private void complete(@Nullable MeanderException error) {
         answered = true;
         body = null;
         target = null;
@@ -420,7 +420,7 @@ final class Exchange {
             gzip = null;
         }
         connection.release(heldBytes);
-        ErrorCode outcome = error == null ? partFailed : error;
+        MeanderException outcome = error == null ? partFailed : error;
         worker().metrics()
                 .record("http", route == null ? "unknown" : route.name(), outcome, startNanos, this::describeCall);
         long nanos = System.nanoTime() - startNanos;

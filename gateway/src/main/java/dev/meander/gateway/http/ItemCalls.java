@@ -132,7 +132,7 @@ final class ItemCalls {
                     .map(Outcome::error)
                     .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
                     .findFirst()
-                    .ifPresent(error -> exchange.setPartFailed(error.code()));
+                    .ifPresent(exchange::setPartFailed);
             return Json.batch(entries, batch.outcomes(outcomes));
         }));
     }

@@ -280,7 +280,7 @@ final class ManyReads {
         void fail(MeanderException error) {
             failed++;
             if (ItemCalls.CLUSTER_FAULTS.contains(error.code())) {
-                exchange.setPartFailed(error.code());
+                exchange.setPartFailed(error);
             }
             add(Json.error(error));
         }

@@ -112,8 +112,8 @@ public final class RespConnection extends Connection {
             command = find(arguments);
         } catch (MeanderException e) {
             release(arguments.heldBytes);
-            worker.metrics().record("resp", "refused", e.code(), System.nanoTime(), line -> describe(arguments, line));
-            worker.metrics().recent.record(loggedIn, channel, e.code(), 0);
+            worker.metrics().record("resp", "refused", e, System.nanoTime(), line -> describe(arguments, line));
+            worker.metrics().recent.record(loggedIn, channel, e, 0);
             fill(newSlot(), resp3, failure(e));
             return true;
         }
@@ -200,17 +200,12 @@ public final class RespConnection extends Connection {
                     worker.commandWeight().addAndGet(-weight);
                     release(arguments.heldBytes);
                     worker.metrics()
-                            .record(
-                                    "resp",
-                                    arguments.name,
-                                    error == null ? null : error.code(),
-                                    startNanos,
-                                    line -> describe(arguments, line));
+                            .record("resp", arguments.name, error, startNanos, line -> describe(arguments, line));
                     if (!command.isLocal()) {
                         List<String> layer = List.of(Strings.nullToEmpty(arguments.firstKey()));
                         long nanos = System.nanoTime() - startNanos;
                         worker.metrics().usage.record(client().caller().name(), layer, nanos);
-                        worker.metrics().recent.record(loggedIn, channel, error == null ? null : error.code(), nanos);
+                        worker.metrics().recent.record(loggedIn, channel, error, nanos);
                     }
                     fill(slot, version3, error == null ? reply : failure(error));
                     advance();

@@ -60,7 +60,7 @@ final class WriteCommands {
         // Checks every name before any is written.
         additions.forEach(Addition::write);
         connection.drops.requireSettled(layer);
-        GuardedClient writer = connection.writer();
+        GuardedClient writer = connection.writer().forWrites(additions.size());
         return count(
                 connection,
                 RespConnection.MAX_WEIGHT,
@@ -71,11 +71,12 @@ final class WriteCommands {
 
     static CompletableFuture<Reply> zrem(RespConnection connection, Arguments arguments) {
         String layer = arguments.key();
-        GuardedClient writer = connection.writer();
+        List<Write> deletes = arguments.rest(rest -> Write.delete(layer, rest.member()));
+        GuardedClient writer = connection.writer().forWrites(deletes.size());
         return count(
                 connection,
                 RespConnection.MAX_WEIGHT,
-                arguments.rest(rest -> Write.delete(layer, rest.member())),
+                deletes,
                 write -> connection
                         .turns
                         .take(layer, write.id(), connection.worker.loop(), () -> writer.write(write))
