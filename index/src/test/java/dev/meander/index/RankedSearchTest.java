@@ -18,6 +18,7 @@ import dev.meander.geo.Vicinity;
 import dev.meander.protocol.Areas;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.math.BigDecimal;
@@ -159,6 +160,28 @@ class RankedSearchTest {
         QueryReply.Builder page = QueryReply.newBuilder();
         searcher.search(QueryRequest.getDefaultInstance(), wide, ranges.ground(ALL), page);
         assertThat(items(page)).hasSizeLessThan(3 * Block.MAX_ROWS);
+    }
+
+    @Test
+    void aPageAlongSuchARouteEndsAsSoonWhereEachItemHasItsOwnLayer() {
+        Corridor costly = new Corridor(
+                IntStream.range(0, Corridor.MAX_VERTICES)
+                        .mapToObj(i -> 2 * Math.PI * i / Corridor.MAX_VERTICES)
+                        .map(angle -> new Position(0.1 * Math.sin(angle), 0.1 * Math.cos(angle)))
+                        .toList(),
+                Geo.distanceMeters(0, 0, 0, 0.1 - 7e-8));
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 10_000; i += 13) {
+            ranges.put(Item.of("l" + i, "id", i % 100 * 1e-9, Math.floor(i / 100.0) * 1e-9, 1, 0));
+        }
+
+        QueryReply.Builder page = QueryReply.newBuilder();
+        searcher.search(QueryRequest.getDefaultInstance(), costly, ranges.ground(ALL), page);
+
+        int measured = items(page).size();
+        KnownIssue.shows(
+                "items measured",
+                () -> assertThat(measured).as("items measured").isLessThan(3 * Block.MAX_ROWS));
     }
 
     private QueryReply.Builder search(

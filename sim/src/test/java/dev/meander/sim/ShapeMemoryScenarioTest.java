@@ -17,6 +17,7 @@ import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,21 @@ class ShapeMemoryScenarioTest {
                     .isNotEmpty()
                     .allMatch(item -> item.fields().containsKey("fine"));
         }
+    }
+
+    @Test
+    void aDropOfShapesThatOverlapStaysWithinTheMemory() {
+        stage = new Stage(1, 3, Map.of("memory.mb", "1"));
+        fill(400, 0.05, 4000);
+        stage.rest();
+        stage.world.runFor(5 * SECONDS);
+        watchMemory();
+        assertThat(mostBytes).isLessThan(BUDGET_BYTES * 11 / 10);
+
+        assertThat(stage.await(stage.client.client.dropLayer("zones"))).isEqualTo(400);
+
+        KnownIssue.shows(
+                "bytes held", () -> assertThat(mostBytes).as("bytes held").isLessThan(BUDGET_BYTES * 11 / 10));
     }
 
     private void fill(int shapes, double degrees, int valueBytes) {

@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
@@ -16,6 +17,7 @@ import dev.meander.server.home.state.KeySegment;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +131,24 @@ class UnequalServersScenarioTest {
                         .mapToLong(replica -> replica.state().noteBytes())
                         .sum())
                 .isLessThan(heapBytes / 2);
+    }
+
+    @Test
+    void aLeaderThatHasCaughtUpWithMoreReceiptsThanItsHeapHoldsAnswersRepeats() {
+        Machine small = makeSmall(new Settings(with("memory.mb", "2"), new Heap(4 << 20)));
+        small.stop(false);
+        List<Write> adds = IntStream.range(0, 1500).mapToObj(i -> add(0, i)).toList();
+        Lists.partition(adds, 100).forEach(part -> assertThat(write(part)).allMatch(Outcome::saved));
+        small.start();
+        stage.rest();
+        DropScenarios.withoutPlanner(stage);
+        stage.lead(HOME, small);
+
+        Outcome repeat = write(adds.subList(0, 1)).getFirst();
+
+        KnownIssue.shows(
+                "still reading its request keys",
+                () -> assertThat(repeat.error()).isNull());
     }
 
     private Machine makeSmall(Settings settings) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Geometry;
 import dev.meander.geo.Key;
@@ -14,11 +15,14 @@ import dev.meander.geo.Tiling;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Rows;
+import dev.meander.server.range.state.RestoreFence;
 import dev.meander.storage.Changes;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ShapeReply;
 import dev.meander.wire.ShapeStep;
 import dev.meander.wire.ShapesMeta;
+import java.lang.management.ManagementFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -144,6 +148,32 @@ class RangeShapesTest {
                         .hasSize((stored.contains(2 * east) ? 1 : 0) + (stored.contains(2 * east + 1) ? 1 : 0));
             }
         }
+    }
+
+    /** The memory that it takes counts the shapes that it has collected. */
+    @Test
+    void aConditionToBeInsideStopsAtTheFirstZone() {
+        int zones = 5000;
+        for (int i = 0; i < zones; i++) {
+            ItemName name = ItemName.of("zones".getBytes(UTF_8), ("z" + i).getBytes(UTF_8));
+            put(new Piece(name, 1, 0, END, Rows.of(name, 48.5, 2.5, 1, ByteString.EMPTY), SQUARE, 0), 0);
+        }
+        ShapeStep.Look look = ShapeStep.Look.newBuilder()
+                .setLat(48.5)
+                .setLon(2.5)
+                .addInside("zones")
+                .build();
+        RestoreFence open = new RestoreFence(RangeMeta.getDefaultInstance());
+        assertThat(range.look(look, open).getUnmetLayer()).isEmpty();
+
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long before = threads.getCurrentThreadAllocatedBytes();
+        range.look(look, open);
+        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+        KnownIssue.shows(
+                "bytes for one look",
+                () -> assertThat(bytes).as("bytes for one look").isLessThan(4L * zones));
     }
 
     private ShapeReply put(Piece piece, long ticket) {

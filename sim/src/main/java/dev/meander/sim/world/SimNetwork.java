@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.SECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
@@ -89,6 +90,13 @@ public final class SimNetwork {
 
     private Network view(SimLoop loop, boolean forReads) {
         return new Network() {
+            private final AccessGrants grants = new AccessGrants();
+
+            @Override
+            public AccessGrants grants() {
+                return grants;
+            }
+
             @Override
             public Network forReads() {
                 return view(loop, true);
