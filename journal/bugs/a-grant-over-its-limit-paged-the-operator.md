@@ -10,4 +10,4 @@
 
 **Cost.** A query of your own for `outcome="overloaded"` no longer has these calls.
 
-**Test.** The healthy cluster of `alerts.test.yml`, and `GrantsTest` for the label.
+**Test.** `alerts.test.yml`, and `GrantsTest` for the label.

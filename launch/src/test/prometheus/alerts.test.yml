@@ -11,7 +11,6 @@ tests:
       - {series: 'meander_gateway_request_seconds_count{outcome="not_found"}', values: 0+100x10}
       - {series: 'meander_gateway_request_seconds_count{outcome="grant_limit"}', values: 0+100x10}
       - {series: 'meander_server_refusals_total{call="query",cause="misrouted"}', values: 0+900x10}
-      - {series: 'meander_server_refusals_total{call="query",cause="grant_limit"}', values: 0+900x10}
       - {series: 'meander_server_refusals_total{call="query",cause="overloaded"}', values: 0x5 9000x5}
       - {series: meander_server_loop_delay_seconds_sum, values: 0+1x10}
       - {series: meander_server_sync_seconds_sum, values: 0+30x10}
@@ -81,6 +80,7 @@ tests:
       - {series: 'meander_cluster_reachable{instance="a"}', values: 1x20}
       - {series: 'meander_server_loop_delay_seconds_sum{instance="s"}', values: 0+10x20}
       - {series: 'meander_server_refusals_total{instance="s",call="query",cause="overloaded"}', values: 0+900x20}
+      - {series: 'meander_server_refusals_total{instance="s",call="query",cause="grant_limit"}', values: 0+900x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 9m
