@@ -163,6 +163,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Backup](backup.md) | Parts are slices of the homes' keys. Two threads are the default, as eight took query p99 from 2.7 ms to 17.2. [Export](export.md) supersedes its reading and its speeds. |
 | [The archive](archive.md) | Servers hold the feed's history for named readers, and each record has its leader's wall time. One process reads 450,000 changes a second. Restores give new versions. |
 | [A standby cluster](standby.md) | Rows get versions of their own, and keep the source's as an attribute, so no rule of the homes changed. After a gap it copies over the old items. The mirror belongs beside the standby. |
+| [Authority is tested in the log](authority-in-the-log.md) | Every entry of a mirror, a restore or a recovery carries its number, and applying it compares that. |
+| [Absence is no fact](absence-is-no-fact.md) | A copy deletes only on proof, and does not take what its source has lost for something that was removed. |
 | [Export](export.md) | Read the ground in order up to a version, then ask the homes for the rest: 1.5 to 1.7 million items a second in a backup, up from 1.0. The aim of 2 million is missed. |
 | [Extracts](extracts.md) | A part of the items is an export that walks less ground, not a search. Columns are found in a temporary file, and Parquet is read through the JSON importer. |
 | [What an import refuses](import-refusals.md) | It lists what is harmless in place of what is bad, and each refusal names its option. The importer grew. |
