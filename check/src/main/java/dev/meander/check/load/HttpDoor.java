@@ -262,7 +262,7 @@ final class HttpDoor implements Door {
                     "geometry",
                     geometry,
                     "properties",
-                    Map.of("radius_m", shape.radius())));
+                    shape.polygon() != null ? Map.of() : Map.of("radius_m", shape.radius())));
         }
         return request(
                 "POST",
